@@ -73,6 +73,7 @@ Also: [false-accusers](false-accusers.md), [local-refutations](local-refutations
 - [naps-from-sums](naps-from-sums.md): keeping large tables current cheaply.
 - [transport](transport.md): datagrams with no handshake, and not QUIC.
 - [pacing-by-the-link](pacing-by-the-link.md): sending no faster than a home link carries.
+- [measuring-the-uplink](measuring-the-uplink.md): how a storing peer finds that its link is too thin, and leaves.
 - [reachability](reachability.md): testing whether strangers get through.
 - [storage](storage.md): which store, and the log in front of it.
 - [summaries](summaries.md): how replicas compare sets.
@@ -204,7 +205,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 
 <details><summary>Links and addresses</summary>
 
-[all-unreachable-kills-network](bug-all-unreachable-kills-network.md), [answers-drown-a-thin-link](bug-answers-drown-a-thin-link.md), [clients-lost-when-all-move](bug-clients-lost-when-all-move.md),
+[all-unreachable-kills-network](bug-all-unreachable-kills-network.md), [answers-drown-a-thin-link](bug-answers-drown-a-thin-link.md)†, [clients-lost-when-all-move](bug-clients-lost-when-all-move.md),
 [death-beside-a-move](bug-death-beside-a-move.md), [full-socket-blocks-searches](bug-full-socket-blocks-searches.md), [loopback-join-lifts-upload-limit](bug-loopback-join-lifts-upload-limit.md),
 [nat-with-long-memory](bug-nat-with-long-memory.md), [public-reinstall-splits](bug-public-reinstall-splits.md), [quick-moves-cut-off-all](bug-quick-moves-cut-off-all.md),
 [restart-passes-ceiling](bug-restart-passes-ceiling.md), [thin-link-floods](bug-thin-link-floods.md)†, [two-running-movers-of-three](bug-two-running-movers-of-three.md)

@@ -48,8 +48,12 @@ The thin member left 16 s after its start. That run had the first rule for leavi
 |---|---|---|---|---|---|
 | Seed 1 | 126, 126 | 273, 266 | 524, 528 | 1,338, 1,292 | 2, 3 |
 | Seed 2 | 137, 138 | 356, 344 | 599, 605 | 5,537, 6,404 | 15, 17 |
+| Seed 3 | 130, 129 | 285, 287 | 532, 520 | 1,343, 1,218 | 1, 0 |
 
 No peer left in those, and their ledgers list no pairs.
+
+Overload does raise doubts on good links, and lowered no budget. `crowd`, stopped about halfway, made 835 rounds, and a storm on 200 peers at load 30, on real sockets with a slowed clock, made 37.
+Each ended with its second or third answer.
 
 ## Not done
 

@@ -57,4 +57,4 @@ The seven slowest posts were those of two reachable peers, probably on thin link
 
 ## Not done
 
-Answers are not paced. Scaling the budget by the estimate would do that, but only a peer's own calls can raise the estimate, so one false cut would keep a storing peer short for good.
+Answers are not paced. Scaling the budget by the estimate would do that, but only a peer's own calls can raise the estimate, so one false cut would keep a storing peer short for good. The budget now follows [a measurement](measuring-the-uplink.md) instead.
