@@ -27,6 +27,7 @@ The list of a million is alike: seven of its eight flags in one run were covered
 **The rule is as strong.** A hand-over still excuses nothing by itself. To get a referred post shown, liars need three listers in the child, and three are enough anywhere.
 
 **What failed.** At first a child spoke for a post as it does for its own: five pages and one lister would do. `TestAnInventedHandoverBringsNoDeletedPostBack` failed at once, since the resurrecter also held the invented child.
+The runs above did not wait for a fifth page before referring a post. An independent, model-run check then had one replica list a post of its own in a handed-over range, which flagged every search. The wait is back.
 On paper we also let any shard speak for any other. A stale copy at the home would then overrule a lane's honest mark.
 
 **Set aside.** Holders could drop a range together, but sleepers cannot. They could hide what they have moved, but each learns of that at its own time.

@@ -55,7 +55,7 @@ func (g *gather) supportOf(pages []rankedPage, got *gathered) (s support) {
 		case n == g.Needs()-1: // as two liars beside one late replica would leave
 			s.divided = true
 		case len(shard.Covering(got.handovers, g.read.Shard.OrderOf(r.ID))) > 0:
-			s.referred = append(s.referred, r)
+			s.divided, s.referred = true, append(s.referred, r)
 		default:
 			s.divided, s.lone = true, append(s.lone, r)
 		}
