@@ -79,7 +79,10 @@ func PeopleLists(query string) ([]List, error) {
 		add(Prefix(q.Plain), Resembling, query)
 	}
 	if len(q.Words) > 1 {
-		longest := slices.MaxFunc(q.Words, func(a, b string) int { return utf8.RuneCountInString(a) - utf8.RuneCountInString(b) })
+		// Of words that are as long, the last is likely to be a family name, which fewer people share.
+		words := slices.Clone(q.Words)
+		slices.Reverse(words)
+		longest := slices.MaxFunc(words, func(a, b string) int { return utf8.RuneCountInString(a) - utf8.RuneCountInString(b) })
 		add(Prefix(longest), Scattered, query)
 	}
 	return lists, nil

@@ -77,3 +77,11 @@ func FuzzAProfileMatchesOnlyInItsOwnShards(f *testing.F) {
 		}
 	})
 }
+
+func TestScatteredWordsAreLookedForUnderTheLongestAndThenTheLast(t *testing.T) {
+	for query, word := range map[string]string{"Maria Heron": "heron", "Maria He": "maria", "Ann Wren Tern Jay": "tern"} {
+		if lists := must(PeopleLists(query)); lists[len(lists)-1].Term != Prefix(word) {
+			t.Errorf("%q reads %s", query, lists[len(lists)-1].Name)
+		}
+	}
+}
