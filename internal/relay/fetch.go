@@ -56,6 +56,6 @@ func (r *Relay) receiptFor(t *topic, read *wire.Read, asked time.Time) hot.Recei
 func (r *Relay) commission(t *topic) search.Commission {
 	return search.Commission{
 		Home: t.home, Matcher: t.matcher, Want: int(t.depth) - hot.PageSlack, Depth: int(t.depth),
-		Ration: func() bool { return r.mayRead(t.inDemand.Load()) },
+		Ration: func() bool { return r.mayRead(t.claim(t.inDemand.Load())) },
 	}
 }

@@ -38,6 +38,11 @@ type Filter struct {
 	Past Rank `cbor:"4,keyasint,omitzero"`
 }
 
+// IsPlain reports whether the filter is the query for a shard's own word or hashtag, and nothing else.
+func (f Filter) IsPlain(s Shard) bool {
+	return f == Filter{Mode: Query, Text: f.Text} && Word(f.Text).Shard.Home == s.Home
+}
+
 // Matcher is a compiled Filter.
 type Matcher struct {
 	Filter

@@ -59,6 +59,8 @@ func sortReads(records upload.Share) func(peerid.Peer, *Request[Read]) upload.Wo
 	return func(_ peerid.Peer, request *Request[Read]) upload.Work {
 		read, topic := &request.Body, uint64(request.Body.Shard.Position())
 		switch {
+		case read.Relaying && read.Filter.IsPlain(read.Shard): // its pages are the largest, and would be the first to be turned away
+			return upload.Work{Share: upload.Relaying}
 		case read.Relaying:
 			return upload.Work{Share: upload.Relaying, Topic: topic}
 		case read.Brief, read.Spare: // references cost little more than a refusal

@@ -1,0 +1,45 @@
+package relay
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/hot"
+	"github.com/murmur-search/murmur/internal/search"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/text"
+)
+
+func claimOf(t *testing.T, query string, depth uint8) claim {
+	t.Helper()
+	parsed, err := text.ParseQuery(query)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return relayKey{shard.Word("#quake").Shard, shard.MatchQuery(parsed).Filter, depth}.claim(true)
+}
+
+func TestATermsOtherTopicsLeaveReadsForItsPlainPage(t *testing.T) {
+	plain := claimOf(t, "#Quake", hot.UsualDepth)
+	for query, depth := range map[string]uint8{"#quake tram": hot.UsualDepth, "#quake -tram": hot.UsualDepth, "#quake": search.MaxLimit} {
+		synctest.Test(t, func(t *testing.T) {
+			r, greedy := newRations(), claimOf(t, query, depth)
+			for tick := range 20 {
+				spare, taken := tick < 10, 0
+				for r.allow(greedy, spare) {
+					taken++
+				}
+				if taken < assuredReads {
+					t.Fatalf("in tick %d, %q had only %d reads", tick, query, taken)
+				}
+				for lane := range 2 * livelyLanes {
+					if !r.allow(plain, spare) {
+						t.Fatalf("in tick %d, %q left reads for %d lanes", tick, query, lane)
+					}
+				}
+				time.Sleep(hot.Tick)
+			}
+		})
+	}
+}
