@@ -55,6 +55,12 @@ func (p *relayPage) betters(last *relayPage, networkNow time.Time) bool {
 	return lasts || p.isSigned() && !last.isBrisk(networkNow)
 }
 
+// repeats reports whether neither page has votes, and this one has every post of the last.
+func (p *relayPage) repeats(last *relayPage) bool {
+	lacks := func(r *posting.Record) bool { return !holds(p.Matches, r.ID) }
+	return !p.isSigned() && !last.isSigned() && !slices.ContainsFunc(last.Matches, lacks)
+}
+
 // fillsWithin reports whether a usual page of its posts came within some time.
 func (p *relayPage) fillsWithin(span time.Duration) bool {
 	return p != nil && len(p.Matches) >= api.DefaultLimit && p.Matches[0].ID.Time().Sub(p.Matches[api.DefaultLimit-1].ID.Time()) < span

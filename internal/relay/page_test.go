@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/hot"
@@ -40,6 +41,21 @@ func TestALaterPageIsSplicedFromSeveralTicksWhileThatProvesItself(t *testing.T) 
 	if laterPage(pages, read, all[39].ID.Time().Add(hot.NotYetDue+hot.SpareLag)) != nil {
 		t.Error("it is served when a post in one of its gaps could be due")
 	}
+}
+
+func TestAPageThatComesAgainLeavesRoomForTheOnesBefore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		usual := &topic{relayKey: relayKey{depth: hot.UsualDepth}, changed: make(chan struct{})}
+		usual.offer(pageOf(22, 22).Page, noon)
+		newest := pageOf(0, 22)
+		for range hot.PagesKept {
+			time.Sleep(oneWave)
+			usual.offer(newest.Page, noon)
+		}
+		if laterPage(usual.kept(), &wire.Read{High: newest.Matches[20].ID, Limit: hot.UsualPage}, noon) == nil {
+			t.Error("there is no second page")
+		}
+	})
 }
 
 func signedAt(cast time.Time) *relayPage {

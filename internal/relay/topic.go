@@ -133,6 +133,8 @@ func (t *topic) offer(page hot.Page, networkNow time.Time) {
 		}
 		if time.Since(last.fetched) < oneWave && last.isProven(networkNow) && last.isSigned() == next.isSigned() {
 			next.fetched, before = last.fetched, before[1:]
+		} else if next.repeats(last) {
+			before = before[1:] // or it would push out the earlier ones, in which readers' second pages lie
 		}
 	}
 	t.pages = append([]*relayPage{next}, before[:min(len(before), hot.PagesKept-1)]...)
