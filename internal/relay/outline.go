@@ -85,7 +85,7 @@ func (r *Relay) renew(key outlineKey, pause time.Duration) <-chan struct{} {
 		kept = &keptOutline{}
 		c.homes.Add(key, kept)
 	}
-	if kept.done == nil && time.Since(kept.begun) >= pause && r.mayRead(forTerm) {
+	if kept.done == nil && time.Since(kept.begun) >= pause && r.mayRead(forOutline) {
 		kept.begun, kept.done = time.Now(), make(chan struct{})
 		r.workers.Go(func() {
 			fetched, ok := r.fetchOutline(key)

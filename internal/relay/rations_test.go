@@ -30,8 +30,8 @@ func TestATermsOtherTopicsLeaveReadsForItsPlainPage(t *testing.T) {
 				for r.allow(greedy, spare) {
 					taken++
 				}
-				if taken < assuredReads {
-					t.Fatalf("in tick %d, %q had only %d reads", tick, query, taken)
+				if spare && taken < assuredReads || !spare && taken > 0 {
+					t.Fatalf("with upload to spare %t, %q had %d reads", spare, query, taken)
 				}
 				for lane := range 2 * livelyLanes {
 					if !r.allow(plain, spare) {
@@ -39,6 +39,9 @@ func TestATermsOtherTopicsLeaveReadsForItsPlainPage(t *testing.T) {
 					}
 				}
 				time.Sleep(hot.Tick)
+			}
+			if time.Sleep(hot.NotYetDue); !r.allow(greedy, false) {
+				t.Errorf("%q yields to a page that nobody asks for", query)
 			}
 		})
 	}

@@ -35,7 +35,7 @@ type Relay struct {
 	heat     *heat
 	outlines *outlineCache
 	topics   *lru.Cache[relayKey, *topic]
-	rations
+	*rations
 
 	ctx     context.Context
 	workers async.Group
