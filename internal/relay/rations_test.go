@@ -22,7 +22,8 @@ func claimOf(t *testing.T, query string, depth uint8) claim {
 
 func TestATermsOtherTopicsLeaveReadsForItsPlainPage(t *testing.T) {
 	plain := claimOf(t, "#Quake", hot.UsualDepth)
-	for query, depth := range map[string]uint8{"#quake tram": hot.UsualDepth, "#quake -tram": hot.UsualDepth, "#quake": search.MaxLimit} {
+	others := map[string]uint8{"#quake tram": hot.UsualDepth, "#quake -tram": hot.UsualDepth, "#quake": search.MaxLimit}
+	for query, depth := range others {
 		synctest.Test(t, func(t *testing.T) {
 			r, greedy := newRations(), claimOf(t, query, depth)
 			for tick := range 20 {

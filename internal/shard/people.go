@@ -82,8 +82,8 @@ func PeopleLists(query string) ([]List, error) {
 		// Of words that are as long, the last is likely to be a family name, which fewer people share.
 		words := slices.Clone(q.Words)
 		slices.Reverse(words)
-		longest := slices.MaxFunc(words, func(a, b string) int { return utf8.RuneCountInString(a) - utf8.RuneCountInString(b) })
-		add(Prefix(longest), Scattered, query)
+		byLength := func(a, b string) int { return utf8.RuneCountInString(a) - utf8.RuneCountInString(b) }
+		add(Prefix(slices.MaxFunc(words, byLength)), Scattered, query)
 	}
 	return lists, nil
 }

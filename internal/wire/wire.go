@@ -59,7 +59,8 @@ func sortReads(records upload.Share) func(peerid.Peer, *Request[Read]) upload.Wo
 	return func(_ peerid.Peer, request *Request[Read]) upload.Work {
 		read, topic := &request.Body, uint64(request.Body.Shard.Position())
 		switch {
-		case read.Relaying && read.Filter.IsPlain(read.Shard): // its pages are the largest, and would be the first to be turned away
+		case read.Relaying && read.Filter.IsPlain(read.Shard):
+			// Its pages are the largest, so in one crowd with other queries' they would be turned away first.
 			return upload.Work{Share: upload.Relaying}
 		case read.Relaying:
 			return upload.Work{Share: upload.Relaying, Topic: topic}
