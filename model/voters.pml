@@ -41,6 +41,9 @@
 #ifndef LIAR
 #define LIAR 0     /* a mask of a peer that may list sets which it never named */
 #endif
+#ifndef PASSES_OVER
+#define PASSES_OVER 0 /* whether a peer may keep its copy, and have the replica's word close its sets */
+#endif
 #ifndef CAUGHT
 #define CAUGHT 0   /* a mask of the peers that have been caught lying. They vote, and nothing is copied from them */
 #endif
@@ -199,6 +202,16 @@ end:	do
 		forgetOwnDates(); endLease();
 		printf("peer %d leaves its past to peer %d\n", _pid, me.named)
 	}
+
+#if PASSES_OVER
+	:: d_step {
+		me.named != _pid && settled(me.named, me.named) && entrusted(0) && entrusted(1) && entrusted(2) &&
+		me.open != one(me.named) ->
+		me.owed = me.owed | me.open & ~one(me.named); me.open = one(me.named);
+		forgetOwnDates();
+		printf("peer %d takes its sets for closed, and owes them\n", _pid)
+	}
+#endif
 
 #if OLD_DISK > 0
 	:: d_step { has(OLD_DISK, _pid) && !restarted && backupOf == 0 -> backupOf = one(_pid); copy(backup, me) }

@@ -1,6 +1,12 @@
 package lease
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/ring"
+)
 
 // EntrustFrom is the time from which polls can let a voter with no copy retire its sets. A lease that
 // holds then began after the last report in which the voter named another set had expired.
@@ -14,7 +20,7 @@ func (s *State) Entrusted() bool { return s.Informed && s.Proven && len(s.Open) 
 func (s State) Entrust(reports []Report) (State, bool) {
 	heirs, sure := 0, 0
 	for _, r := range reports {
-		if r.Leased && r.Rooted && !r.Reformed() && r.Asked >= s.EntrustFrom() && s.Named.Replicas().Has(r.From) {
+		if s.isHeir(&r) {
 			heirs, sure = heirs+1, sure+btoi(r.DoubtUntil == 0)
 		}
 	}
@@ -25,4 +31,31 @@ func (s State) Entrust(reports []Report) (State, bool) {
 	}
 	s.History, s.AsOf = History{Informed: true, Proven: s.Proven || sure >= majority, Active: true}, 0
 	return s, true
+}
+
+func (s *State) isHeir(r *Report) bool {
+	return r.Leased && r.Rooted && !r.Reformed() && r.Asked >= s.EntrustFrom() && s.Named.Replicas().Has(r.From)
+}
+
+// withLeave takes the sets that a peer has passed over off its own report, once most replicas have renewed past them.
+// Their voters may have forgotten them by then. One of those replicas may be a liar, who could have said so.
+func (s *State) withLeave(self peerid.ID, reports []Report) []Report {
+	if !s.Reformed() {
+		return reports
+	}
+	heirs, liars, cleared := 0, 0, slices.Clone(reports)
+	for i := range cleared {
+		switch r := &cleared[i]; {
+		case r.From == self:
+			r.Forced = nil
+		case r.Liar && s.Named.Replicas().Has(r.From):
+			liars = 1
+		case s.isHeir(r):
+			heirs++
+		}
+	}
+	if heirs+liars < ring.Quorum {
+		return reports
+	}
+	return cleared
 }

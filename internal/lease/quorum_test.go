@@ -101,18 +101,51 @@ func TestADebtOutlastsARenewalByVotersWhoDoNotKnowOfIt(t *testing.T) {
 	}
 }
 
-// A re-formed set has a lease, so it is never stuck.
-func TestAReformedSetTakesOnTheDebtsOfTheVotersThatItNeeds(t *testing.T) {
+func reformedPast(passed Set) History {
+	return History{
+		Rooted: true, Proven: true, Active: true, DoubtUntil: noon.Add(DoubtLasts).Unix(),
+		Forced: []Set{passed}, Owed: []Set{passed.Replicas()},
+	}
+}
+
+func TestAReformedSetTakesOnAVotersDebtToPeersThatItKnows(t *testing.T) {
 	named, passed := setOf(0, 1, 2, 3, 4, 5, 6, 7, 8), setOf(0, 1, 2, 20, 21, 22, 23, 3, 9)
-	reformed := History{Rooted: true, Proven: true, Active: true, DoubtUntil: noon.Add(DoubtLasts).Unix()}
-	reformed.Forced, reformed.Owed = []Set{passed}, []Set{passed.Replicas()}
-	standIn := History{Proven: true, Open: []Set{passed, setOf(0, 1, 20, 21, 22, 23, 2, 3, 9)}}
-	heard := append(reports(reformed, 1, 2, 3, 4), votesOnly(standIn, 9)...)
-	for waited, lacksLeave := range map[time.Duration]bool{Suspicion - Patience - 1: true, Suspicion - Patience: false} {
-		state := State{Named: named, History: reformed, Since: now - waited}
+	reformed := State{Named: named, History: reformedPast(passed)}
+	for known, listed := range map[bool]Set{
+		true: setOf(0, 1, 20, 21, 22, 23, 2, 3, 9), false: setOf(0, 1, 30, 31, 32, 23, 2, 3, 9),
+	} {
+		standIn := votesOnly(History{Proven: true, Open: []Set{passed, listed}}, 9)
+		heard := append(reports(reformed.History, 1, 2, 3, 4), standIn...)
+		state, ok := reformed.Renew(Self{ID: idOf(0), Wall: noon}, heard, now, 0)
+		if !ok || !state.Partial() || state.Reformed() == known || state.lists(listed) != known {
+			t.Errorf("known %t, renewed %t: %v", known, ok, &state.History)
+		}
+	}
+}
+
+func TestAReformedPeerJoinsReplicasThatHaveTheVotersLeave(t *testing.T) {
+	named, forgotten := setOf(0, 1, 2, 3, 4, 5, 6, 7, 8), setOf(0, 1, 20, 21, 22, 23, 24, 25, 26)
+	for name, c := range map[string]struct {
+		leased     int
+		liar, want bool
+		since      time.Duration
+	}{
+		"three":                 {leased: 3, want: true},
+		"two and a caught liar": {leased: 2, liar: true, want: true},
+		"two":                   {leased: 2},
+		"three, too soon":       {leased: 3, since: now - Term},
+	} {
+		heard := reports(caughtUp, 1, 2, 3, 5)
+		for i := range c.leased {
+			heard[i].Leased = true
+		}
+		if c.liar {
+			heard[2] = Report{From: idOf(3), Asked: now, Liar: true}
+		}
+		state := State{Named: named, History: reformedPast(forgotten), Since: c.since}
 		state, ok := state.Renew(Self{ID: idOf(0), Wall: noon}, heard, now, 0)
-		if !ok || !state.Partial() || state.Reformed() != lacksLeave {
-			t.Errorf("after %v, renewed %t: %v", waited, ok, &state.History)
+		if saves := ok && !state.Reformed(); saves != c.want || !state.Partial() {
+			t.Errorf("%s: renewed %t: %v", name, ok, &state.History)
 		}
 	}
 }

@@ -71,13 +71,13 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 		return s, false
 	}
 	usable := s.usable(self, reports, now)
-	outrun := false
-	for _, d := range s.demands(usable, now, stuck) {
+	voters, outrun := s.withLeave(self.ID, usable), false
+	for _, d := range s.demands(usable, stuck) {
 		if d.incurs && outrun {
 			break // others do without its old sets, so it waits to join them
 		}
 		d.self = self.ID
-		group := d.newestQuorum(usable)
+		group := d.newestQuorum(voters)
 		if !s.mayJoin(self.ID, group) {
 			outrun = outrun || group != nil
 			continue
@@ -111,11 +111,9 @@ func (s *State) usable(self Self, reports []Report, now time.Duration) []Report 
 
 // demands returns what the peer would settle for with the voters' leave, the best first.
 // A set that only others list may be invented, and whoever owes one is in doubt for a day.
-func (s *State) demands(reports []Report, now, stuck time.Duration) []demand {
+func (s *State) demands(reports []Report, stuck time.Duration) []demand {
 	var heldTo time.Duration
-	if s.Reformed() {
-		stuck = max(stuck, Patience+now-s.Since) // a lease without the voters' leave does not end the wait for them
-	} else if s.Rooted {
+	if s.Rooted && !s.Reformed() {
 		heldTo = s.AsOf
 	}
 	demands := []demand{{named: s.Named, in: unbroken}, {named: s.Named, in: whole}}
@@ -141,6 +139,11 @@ func (s *State) demands(reports []Report, now, stuck time.Duration) []demand {
 	// A peer that has seen no change itself has more reason to doubt the others' word.
 	if unmoved := s.Rooted && s.DoubtUntil == 0 && len(s.Open) == 0; stuck >= Patience || stuck >= Grace && !unmoved {
 		owing(true, func(set Set) bool { return own(set) || listers(set, s.Named, reports) > 1 })
+	}
+	// A re-formed set has a lease, and so is never stuck. A roll call can end a debt to peers that it knows.
+	if s.Reformed() {
+		known := slices.Concat(union(s.Forced, s.Named)...)
+		owing(true, func(set Set) bool { return own(set) || set.within(known) || listers(set, s.Named, reports) > 1 })
 	}
 	if stuck >= Suspicion {
 		owing(true, func(Set) bool { return true })
