@@ -21,5 +21,6 @@ Demanding a second clock from another subnet was not built. On public addresses 
 
 **Left.** A reader that hears no contact which stayed awake. A stopped clock cannot be noticed from within, and asking the home at each search would melt it.
 [Signed pages](signed-pages.md) do not help. Their votes say when the lists were complete, and the reader has only the stopped clocks to compare that with. It receives the very bytes that it would have received just before the pause.
+Waiting for one more clock would slow every hot search, and only raise the number of peers that must be paused together. So the promises assume that this does not happen.
 
 **Tests.** Five reads in `internal/search/testdata/reads/relays.txt`, `TestARelayThatWasPausedWithItsReaderPassesOffNoStalePage`, `TestNoNumberOfPausedRelaysOutweighsContactsThatWereAwake` and `TestKnownBugRelaysAndContactsThatWerePausedWithTheirReaderGiveAStalePage`.
