@@ -18,6 +18,9 @@ Each sleeper wakes with the baseline of its bedtime, which is longer than the la
 Their longer lists then passed for news of members that it had missed, and it was cut off again, with nobody left to lend. All twelve ran, and stayed so all day.
 A member that answers from a baseline of its own, with no standing, is now not seated.
 
+That did not end it. The test's 40 seeds passed by luck: 34 of 1,000 fail. In four that were traced, the sleepers were seated by a census that had been decided before it asked them. They then outvoted the latest baseline as short voters.
+Letting such a member's last answer stand for 18 s made it worse, with 260 of 1,000. `TestKnownBugSleepersThatWakeInSomeOrdersStayCutOff` shows it, and bounds the share.
+
 ## Why the rest stays
 
 The baseline follows the evening down to the last three. Two of those may go on alone, so the morning needs two of them, and must allow for a moved one being a copy.

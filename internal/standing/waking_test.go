@@ -1,8 +1,12 @@
 package standing
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 // Seventeen of 30 are left. One of them has yet to drop two earlier losses,
@@ -40,20 +44,40 @@ func TestSleepersThatWakeIntoANarrowSplitKeepTheirBaseline(t *testing.T) {
 }
 
 // Each sleeper wakes with the baseline that it had when it fell asleep, which is longer than the last one.
-func TestSleepersThatWakeInAnyOrderComeTogether(t *testing.T) {
-	for seed := range uint64(40) {
+// About one morning in twenty-five ends with peers cut off.
+func TestKnownBugSleepersThatWakeInSomeOrdersStayCutOff(t *testing.T) {
+	const nights = 200
+	stuck := 0
+	for seed := range uint64(nights) {
 		w := newWorld(t, 12, seed)
-		for _, asleep := range []bool{true, false} {
-			for _, i := range w.rng.Perm(len(w.peers)) {
-				if nap(w.peers[i:][:1], asleep); !asleep {
-					w.meetTheAwake(w.peers[i])
-				}
-				w.run(45 * time.Second)
-			}
+		w.sleepAndWakeInTurn()
+		if slices.ContainsFunc(w.peers, func(p *peer) bool { return w.level(p) == CutOff }) {
+			stuck++
+		} else {
+			w.expectOneNetwork()
 		}
-		w.run(time.Minute)
-		w.expectOneNetwork()
 	}
+	if stuck > nights/10 {
+		t.Errorf("%d of %d mornings end with peers cut off", stuck, nights)
+	}
+	knownbug.Always(t, func() error {
+		if stuck > 0 {
+			return fmt.Errorf("%d mornings end with peers cut off", stuck)
+		}
+		return nil
+	})
+}
+
+func (w *world) sleepAndWakeInTurn() {
+	for _, asleep := range []bool{true, false} {
+		for _, i := range w.rng.Perm(len(w.peers)) {
+			if nap(w.peers[i:][:1], asleep); !asleep {
+				w.meetTheAwake(w.peers[i])
+			}
+			w.run(45 * time.Second)
+		}
+	}
+	w.run(time.Minute)
 }
 
 // meetTheAwake merges tables, as peers do even without a level.
