@@ -37,6 +37,26 @@ At first it took its fellows' words without its own operator's. A test then cut 
   With 93, 7, 66 and 83 one is even whole. The old shares fail at 72, 28, 99 and 30. The model's newcomers never enrol, and its tables learn nothing by hearsay, so real peers have seconds for this where it has for ever.
   Seating nobody while voters list an eighth more did not close it.
 
+## Two crowds
+
+We took that last failure for an artefact of the model. It was not. Its steps were played on the code's own states, with random sizes and some steps left out, and in 12 of 1,500 stories one side was whole while the other saved. Each had only one cut.
+
+In all twelve a first crowd had been seated, and its votes seated a second. A cut then left it with a few old members who had never heard of the second. Newcomers did not say how many they list, so those few took themselves for most of the network.
+Every borrower now says so, and none of the 1,500 fails (`TestNewcomersTellOfTheCrowdThatTheyHaveHelpedToSeat`).
+
+The model still fails. These are the sets of weights, of six, at which a side is whole beside another with a level:
+
+| Rules added | Fail |
+|---|--:|
+| None | 6 |
+| 1: a newcomer has no vote on dropping a member | 5 |
+| 1, and 2: nobody is seated while voters list an eighth more, and 3: an entering voter's dissent counts as its silence does | 3 |
+| **4: newcomers say how many they list** | 5 |
+| 3 and 4 | 3 |
+| All four | 0 |
+
+Only the fourth is built. No story of the code's states needs the others, and each of them slows seating or dropping, on which a growing network depends. Whether all four also keep two sides from both being split was not searched.
+
 ## A peer that comes back unawares
 
 A cut of nine peers healed after 62 minutes, and one of the four had a standing with no break. Evictions are forgotten after an hour, so its record could come back with its fellows', and no voter had anything against it.

@@ -139,7 +139,7 @@ inline widen() {
 		latest = latest && !(has(me.counts & ~borrowing, q) && weight[bloc[q].counts] > weight[me.counts]);
 		longer = 0;
 		for (u : 0 .. BLOCS - 1) {
-			longer = longer | (has(answer & me.counts & ~(rule(RETURNERS_LIST) -> NEWCOMERS : borrowing), u) && weight[bloc[u].listed] >= weight[bloc[q].listed]) << u
+			longer = longer | (has(answer & me.counts & ~(rule(RETURNERS_LIST) -> 0 : borrowing), u) && weight[bloc[u].listed] >= weight[bloc[q].listed]) << u
 		}
 		longest = (rule(LONGER_LISTS) && 100 * honest(longer) > 28 * weight[answer & me.counts] && weight[bloc[q].listed] > longest ->
 			weight[bloc[q].listed] : longest)
