@@ -110,7 +110,6 @@ func (s *State) usable(self Self, reports []Report, now time.Duration) []Report 
 }
 
 // demands returns what the peer would settle for with the voters' leave, the best first.
-// A set that only others list may be invented, and whoever owes one is in doubt for a day.
 func (s *State) demands(reports []Report, stuck time.Duration) []demand {
 	var heldTo time.Duration
 	if s.Rooted && !s.Reformed() {
@@ -126,29 +125,37 @@ func (s *State) demands(reports []Report, stuck time.Duration) []demand {
 			demands[i].heldTo = heldTo
 		}
 	}
-	owing := func(incurs bool, mayOwe func(Set) bool) {
-		demands = append(demands, demand{named: s.Named, in: voted, heldTo: heldTo, mayOwe: mayOwe, incurs: incurs})
-	}
 	if s.DoubtUntil != 0 {
-		owing(false, func(set Set) bool { return covers(s.Owed, set) })
+		owed := func(set Set) bool { return covers(s.Owed, set) }
+		demands = append(demands, demand{named: s.Named, in: voted, heldTo: heldTo, mayOwe: owed})
 	}
+	for _, mayOwe := range s.newDebts(reports, stuck) {
+		demands = append(demands, demand{named: s.Named, in: voted, heldTo: heldTo, mayOwe: mayOwe, incurs: true})
+	}
+	return demands
+}
+
+// newDebts returns ever wider choices of replicas that the peer would come to owe.
+// A set that only others list may be invented, and whoever owes one is in doubt for a day.
+func (s *State) newDebts(reports []Report, stuck time.Duration) (choices []func(Set) bool) {
 	own := func(set Set) bool { return s.lists(set) || stuck >= Forbearance && set.sameReplicas(s.Named) }
+	attested := func(set Set) bool { return own(set) || listers(set, s.Named, reports) > 1 }
 	if stuck >= Grace {
-		owing(true, own)
+		choices = append(choices, own)
 	}
 	// A peer that has seen no change itself has more reason to doubt the others' word.
 	if unmoved := s.Rooted && s.DoubtUntil == 0 && len(s.Open) == 0; stuck >= Patience || stuck >= Grace && !unmoved {
-		owing(true, func(set Set) bool { return own(set) || listers(set, s.Named, reports) > 1 })
+		choices = append(choices, attested)
 	}
 	// A re-formed set has a lease, and so is never stuck. A roll call can end a debt to peers that it knows.
 	if s.Reformed() {
 		known := slices.Concat(union(s.Forced, s.Named)...)
-		owing(true, func(set Set) bool { return own(set) || set.within(known) || listers(set, s.Named, reports) > 1 })
+		choices = append(choices, func(set Set) bool { return attested(set) || set.within(known) })
 	}
 	if stuck >= Suspicion {
-		owing(true, func(Set) bool { return true })
+		choices = append(choices, func(Set) bool { return true })
 	}
-	return demands
+	return choices
 }
 
 // debtors counts the named replicas that owe a set. Any liar can have its accomplices polled, so others do not count.
