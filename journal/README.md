@@ -16,7 +16,7 @@ An entry's design is still in use unless the index, and the entry's first line, 
 - [people](people.md): finding people by any of their names.
 - [resting-live-searches](resting-live-searches.md): live searches that cost nothing without news.
 
-Also: [tail-at-full-size](tail-at-full-size.md), [unmarked-pages](unmarked-pages.md), [listing-across-shards](listing-across-shards.md), [many-authors](many-authors.md), [ties](ties.md), [labels](labels.md), [late-terms](late-terms.md), [fetch-by-id](fetch-by-id.md), [finding-more](finding-more.md), [shedding](shedding.md), [live-search](live-search.md).
+Also: [tail-at-full-size](tail-at-full-size.md), [side-queries-starve-the-tree](side-queries-starve-the-tree.md), [unmarked-pages](unmarked-pages.md), [listing-across-shards](listing-across-shards.md), [many-authors](many-authors.md), [ties](ties.md), [labels](labels.md), [late-terms](late-terms.md), [fetch-by-id](fetch-by-id.md), [finding-more](finding-more.md), [shedding](shedding.md), [live-search](live-search.md).
 Measurements of earlier code: [tail](tail.md), [cheaper-searches](cheaper-searches.md).
 
 ## Hot terms and load
