@@ -1,0 +1,83 @@
+package hot
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/vote"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+func numberedKey(n int) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32d", n))
+}
+
+// expectNoGap has each holder vote for a list, and a relay put the candidates in an order of its own and send some.
+// A page that the ballot proves must not reach past a due record that it lacks.
+func expectNoGap(t *testing.T, read wire.Read, due *posting.Record, candidates, sent []*posting.Record, lists ...[]*posting.Record) {
+	query, now := vote.Query{Home: read.Shard, Filter: read.Filter}, time.Now()
+	var ballots []wire.Ballot
+	var holders lease.Set
+	for n, list := range lists {
+		v := wire.Vote{CastMS: now.UnixMilli(), Cut: due.Kind == posting.Profile}
+		ballots = append(ballots, query.Cast(numberedKey(n), v, RefsTo(list)))
+		holders = append(holders, peerid.Peer{ID: ballots[n].Votes[0].By})
+	}
+	matcher, err := read.Filter.Compile()
+	if err != nil {
+		t.Fatal(err)
+	}
+	reply := wire.Page{Ballot: vote.Join(ballots, RefsTo(candidates))}
+	receipt := Receipt{Read: &read, Matcher: matcher, Wanted: 20, Asked: now, Now: now, NetworkNow: now}
+	page, proven := receipt.Signed(PageOf(matcher, sent, nil), &reply, holders)
+	if !proven || !query.IsGenuine(reply.Ballot) || slices.Contains(page.Matches, due) {
+		return
+	}
+	if place := slices.Index(InOrder(matcher, append(page.Matches, due)), due); place < len(page.Matches) {
+		t.Errorf("a proven page of %d lacks the due result that belongs in place %d", len(page.Matches), place)
+	}
+}
+
+// The relay puts the liars' old posts first, and sends no more than those.
+func TestThreeHoldersAndARelayCannotHideAPostByTheOrderOfABallot(t *testing.T) {
+	var posts []*posting.Record
+	for i := range 21 {
+		post, err := posting.Signer{Secret: numberedKey(i)}.Post(time.Now().Add(-time.Duration(1+i)*time.Hour), "storm")
+		if posts = append(posts, post); err != nil {
+			t.Fatal(err)
+		}
+	}
+	honest, theirs := posts[:1], posts[1:]
+	filter := shard.Filter{Mode: shard.Query, Text: "storm"}
+	read := wire.Read{Shard: shard.Word("storm").Shard, Filter: filter, High: shard.Top()}
+	expectNoGap(t, read, honest[0], slices.Concat(theirs, honest), theirs, theirs, theirs, theirs, honest, honest, honest)
+}
+
+// Two honest holders vote just before nearer names fill the list, and three just after. The relay puts those names
+// last, so the three seem to have passed over everyone else.
+func TestOneHolderAndARelayCannotHideAPersonByTheOrderOfABallot(t *testing.T) {
+	filter := shard.Filter{Mode: shard.Resembling, Text: "ana"}
+	matcher, err := filter.Compile()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var people []*posting.Record
+	for i := range 2 * UsualDepth {
+		person, err := posting.Signer{Secret: numberedKey(i)}.Profile(1, fmt.Sprint("ana", i), "", "")
+		if people = append(people, person); err != nil {
+			t.Fatal(err)
+		}
+	}
+	people = InOrder(matcher, people)
+	after, before := people[:UsualDepth], people[UsualDepth:]
+	read := wire.Read{Shard: shard.Prefix("ana").Shard, Filter: filter, High: shard.Top()}
+	lie := before[1:]
+	expectNoGap(t, read, before[0], slices.Concat(before, after), lie, lie, before, before, after, after, after)
+}
