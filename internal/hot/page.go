@@ -110,6 +110,11 @@ func (r Receipt) Signed(p Page, reply *wire.Page, holders lease.Set) (Page, bool
 	if !ok || age >= MaxAge {
 		return p, false
 	}
+	// A relay chooses the order of results that no vote lists together, and could put new ones beyond the page's end.
+	newestFirst := func(a, b wire.Ref) int { return cmp.Compare(b.Order(), a.Order()) }
+	if !r.Matcher.Ranks() && !slices.IsSortedFunc(outcome.Results, newestFirst) {
+		return p, false
+	}
 	p.Ballot, p.Floor, p.Cut, p.Cast, p.AsOf = reply.Ballot, outcome.Floor, outcome.Cut, outcome.Cast, r.Now.Add(-age)
 	p.Responders = outcome.Voters[:min(len(outcome.Voters), ring.Replicas)]
 

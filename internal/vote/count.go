@@ -67,11 +67,10 @@ func commonGround(b wire.Ballot) (o Outcome, end int) {
 		cast := time.UnixMilli(v.CastMS)
 		o.Cast, o.AsOf = earlier(o.Cast, cast), earlier(o.AsOf, cast.Add(-time.Duration(v.AgeMS)*time.Millisecond))
 		o.Floor, o.Cut = slices.MaxFunc([]posting.ID{o.Floor, v.Floor}, posting.ID.Compare), o.Cut || v.Cut
-		last := len(b.Candidates)
-		for v.Cut && last > 0 && !lists(v, last-1) {
-			last--
-		}
-		end = min(end, last)
+	}
+	// A vote signs only the order of its own list, so only a candidate that all list shows how far each reaches.
+	for o.Cut && end > 0 && votesFor(b, end-1) < len(b.Votes) {
+		end--
 	}
 	return o, end
 }
