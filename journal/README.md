@@ -97,7 +97,7 @@ Also: [exports](exports.md).
 - [lab-cold](lab-cold.md): what a small run hides.
 - [independent-matcher](independent-matcher.md): checking answers without the peer's code.
 
-Also: [lab-links](lab-links.md), [lab-scale](lab-scale.md), [lab-full-size](lab-full-size.md), [lab-replay](lab-replay.md), [tests-that-replay](tests-that-replay.md), [cut-schedules](cut-schedules.md).
+Also: [lab-links](lab-links.md), [lab-scale](lab-scale.md), [lab-full-size](lab-full-size.md), [lab-replay](lab-replay.md), [tests-that-replay](tests-that-replay.md), [known-bugs-that-can-fail](known-bugs-that-can-fail.md), [cut-schedules](cut-schedules.md).
 Measurements of earlier code: [scale](scale.md), [bugs-found-by-the-lab](bugs-found-by-the-lab.md).
 
 ## Bugs

@@ -18,7 +18,6 @@ import (
 
 // It runs alone, since it keeps two cores busy.
 func TestKnownBugAFloodOfSearchesAmongManyAuthorsIsAnsweredLate(t *testing.T) {
-	const callers, lasts, pause = 300, 3 * time.Second, 300 * time.Millisecond
 	network, err := localnet.Start(t.Context(), localnet.Config{Binary: self, Dir: t.TempDir(), Peers: 5, Rate: "10/1h", Work: 2})
 	check(t, err)
 	defer network.Close()
@@ -38,13 +37,29 @@ func TestKnownBugAFloodOfSearchesAmongManyAuthorsIsAnsweredLate(t *testing.T) {
 		fmt.Fprintf(&query, " from:%064x", i)
 	}
 
+	knownbug.Always(t, func() error {
+		for callers := 300; callers <= 4800; callers *= 2 { // a quicker machine needs more
+			if took := slowestInAFlood(t, gateway, query.String(), callers); took > 2*time.Second {
+				return fmt.Errorf("among %d callers a reply took %v", callers, took)
+			}
+		}
+		return nil
+	})
+	eventually(t, "the peer has recovered", func() bool {
+		answer, err := gateway.Search(t.Context(), api.Request{Query: "calm"})
+		return err == nil && !answer.Partial
+	})
+}
+
+func slowestInAFlood(t *testing.T, gateway *httpapi.Client, query string, callers int) time.Duration {
+	const lasts, pause = 3 * time.Second, 300 * time.Millisecond
 	slowest, end := make([]time.Duration, callers), time.Now().Add(lasts)
 	var calling sync.WaitGroup
 	for i := range callers {
 		calling.Go(func() {
 			for ; time.Now().Before(end); time.Sleep(pause) {
 				began := time.Now()
-				if _, err := gateway.Search(t.Context(), api.Request{Query: query.String()}); errors.Is(err, api.ErrInvalid) {
+				if _, err := gateway.Search(t.Context(), api.Request{Query: query}); errors.Is(err, api.ErrInvalid) {
 					t.Error(err)
 				}
 				slowest[i] = max(slowest[i], time.Since(began))
@@ -52,10 +67,5 @@ func TestKnownBugAFloodOfSearchesAmongManyAuthorsIsAnsweredLate(t *testing.T) {
 		})
 	}
 	calling.Wait()
-	knownbug.Sometimes(t, func() error {
-		if took := slices.Max(slowest); took > 2*time.Second {
-			return fmt.Errorf("a reply took %v", took)
-		}
-		return nil
-	})
+	return slices.Max(slowest)
 }

@@ -29,11 +29,12 @@ func TestKnownBugWithoutTimesOfBirthChownMakesACopy(t *testing.T) {
 		return madeAt(birthless{file})
 	}
 	before := made(os.WriteFile(mark, nil, 0o600))
-	time.Sleep(50 * time.Millisecond) // files' times are coarse
-	after := made(os.Chown(mark, os.Getuid(), os.Getgid()))
-	knownbug.Sometimes(t, func() error { // some file systems count in seconds
-		if !after.Equal(before) {
-			return errors.New("the mark passes for a new one after a change of owner")
+	knownbug.Always(t, func() error {
+		for range 50 { // some file systems count in seconds
+			time.Sleep(50 * time.Millisecond)
+			if after := made(os.Chown(mark, os.Getuid(), os.Getgid())); !after.Equal(before) {
+				return errors.New("the mark passes for a new one after a change of owner")
+			}
 		}
 		return nil
 	})

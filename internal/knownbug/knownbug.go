@@ -14,7 +14,9 @@ import (
 // so that whoever fixed it makes it an ordinary test and takes it off the list.
 func Always(t testing.TB, shows func() error) {
 	t.Helper()
-	if !report(t, shows()) {
+	if bug := shows(); bug != nil {
+		t.Logf("known bug: %v", bug)
+	} else {
 		t.Error("the known bug is gone: make this an ordinary test, and remove its entry from docs/known-issues")
 	}
 }
@@ -36,20 +38,4 @@ func firstBug(t *testing.T, tries int, shows func(*testing.T) error) (bug error)
 		}
 	}
 	return bug
-}
-
-// Sometimes is for a case that depends on a race or on the machine, so that one good run proves nothing.
-func Sometimes(t testing.TB, shows func() error) {
-	t.Helper()
-	if !report(t, shows()) {
-		t.Log("the known bug did not show in this run")
-	}
-}
-
-func report(t testing.TB, bug error) (shown bool) {
-	t.Helper()
-	if bug != nil {
-		t.Logf("known bug: %v", bug)
-	}
-	return bug != nil
 }

@@ -12,23 +12,31 @@ type verdict struct {
 
 func (v *verdict) Error(...any) { v.failed = true }
 
-func TestOnlyASureBugThatIsGoneFailsItsTest(t *testing.T) {
-	bug := errors.New("a post is missing")
-	for _, c := range []struct {
-		name   string
-		expect func(testing.TB, func() error)
-		seen   error
-		fails  bool
-	}{
-		{"a sure bug shows", Always, bug, false},
-		{"a sure bug is gone", Always, nil, true},
-		{"a race shows", Sometimes, bug, false},
-		{"a race does not show", Sometimes, nil, false},
-	} {
+var errBug = errors.New("a post is missing")
+
+func TestABugThatIsGoneFailsItsTest(t *testing.T) {
+	for _, seen := range []error{errBug, nil} {
 		v := &verdict{TB: t}
-		c.expect(v, func() error { return c.seen })
-		if v.failed != c.fails {
-			t.Errorf("%s: failed is %v", c.name, v.failed)
+		Always(v, func() error { return seen })
+		if v.failed != (seen == nil) {
+			t.Errorf("after %v, failed is %v", seen, v.failed)
+		}
+	}
+}
+
+func TestTriesEndWithTheFirstThatShowsTheBug(t *testing.T) {
+	const tries = 3
+	for showsIn := 1; showsIn <= tries+1; showsIn++ {
+		made := 0
+		bug := firstBug(t, tries, func(t *testing.T) error {
+			t.Parallel()
+			if made++; made == showsIn {
+				return errBug
+			}
+			return nil
+		})
+		if made != min(showsIn, tries) || (bug != nil) != (showsIn <= tries) {
+			t.Errorf("a bug that shows in try %d: %d tries gave %v", showsIn, made, bug)
 		}
 	}
 }

@@ -60,24 +60,40 @@ func TestPeersJoinOneByOne(t *testing.T) {
 	})
 }
 
+func (w *world) startTwoHundred() (members, hidden []*peer) {
+	w.quiet = true
+	members = w.grow(1, false)
+	for range 150 {
+		members = append(members, w.grow(1, false)...)
+		if len(members)%3 == 0 {
+			hidden = append(hidden, w.grow(1, true)...)
+		}
+	}
+	return members, hidden
+}
+
+// With the usual loss it shows too seldom for a test.
+func TestKnownBugTheLastOfManyJoinsAfterEightSeconds(t *testing.T) {
+	knownbug.InOneOf(t, 12, func(t *testing.T) (bug error) {
+		simulate(t, 3, func(w *world) {
+			w.startTwoHundred()
+			for _, p := range w.peers {
+				link := p.host.Link()
+				link.Loss = 0.08
+				p.host.SetLink(link)
+			}
+			if took := w.await("all to join", 30*time.Second, func() error { return joined(w.peers) }); took > 8*time.Second {
+				bug = fmt.Errorf("the last joined after %v", took)
+			}
+		})
+		return bug
+	})
+}
+
 func TestManyJoinAtOnce(t *testing.T) {
 	simulate(t, 3, func(w *world) {
-		w.quiet = true
-		members := w.grow(1, false)
-		var hidden []*peer
-		for range 150 {
-			members = append(members, w.grow(1, false)...)
-			if len(members)%3 == 0 {
-				hidden = append(hidden, w.grow(1, true)...)
-			}
-		}
-		took := w.await("all to join", 15*time.Second, func() error { return joined(w.peers) })
-		knownbug.Sometimes(w.t, func() error {
-			if took > 8*time.Second {
-				return fmt.Errorf("the last joined after %v", took)
-			}
-			return nil
-		})
+		members, hidden := w.startTwoHundred()
+		w.await("all to join", 15*time.Second, func() error { return joined(w.peers) })
 		w.await("the ring to close", 15*time.Second, func() error { return errors.Join(agreeNearby(members), storeNothing(hidden)) })
 		w.await("the tables to fill", 30*time.Second, func() error { return errors.Join(agreeFully(members), stand(w.peers, standing.Whole)) })
 	})

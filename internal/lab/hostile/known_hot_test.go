@@ -37,21 +37,23 @@ func TestKnownBugThreeSleepersAtItsHomeStopAFlaresPosts(t *testing.T) {
 
 // They yield to the usual pages, which have more readers. A live search needs them to catch up and to look for deletes.
 func TestKnownBugLongPagesAreFlaggedWhereRelaysAreShortOfUpload(t *testing.T) {
-	const filling, lasts = 12 * time.Second, 13 * time.Second
-	simulate(t, relayNetwork, func(w *world) {
-		crowd := w.addCrowd(crowdSize)
-		w.corrupt(w.members, spendUpload(w.writer.peer()))
-		w.start()
-		w.publish(3)
-		var others sync.WaitGroup
-		defer others.Wait()
-		others.Go(func() { throng(crowd, lasts, func(by *device) { w.pages(by, word, 1) }) })
-		time.Sleep(filling)
-		knownbug.Sometimes(w.T, func() error {
+	knownbug.InOneOf(t, 15, func(t *testing.T) (bug error) {
+		const filling, lasts = 12 * time.Second, 13 * time.Second
+		simulate(t, relayNetwork, func(w *world) {
+			crowd := w.addCrowd(crowdSize)
+			w.corrupt(w.members, spendUpload(w.writer.peer()))
+			w.start()
+			w.publish(3)
+			var others sync.WaitGroup
+			defer others.Wait()
+			others.Go(func() { throng(crowd, lasts, func(by *device) { w.pages(by, word, 1) }) })
+			time.Sleep(filling)
 			if answer := must(w.reader.Search(w.ctx, api.Request{Query: word, Limit: api.MaxLimit})); answer.Partial {
-				return fmt.Errorf("a page of %d is flagged, and has %d of 3 posts", api.MaxLimit, len(answer.Results))
+				bug = fmt.Errorf("a page of %d is flagged, and has %d of 3 posts", api.MaxLimit, len(answer.Results))
+			} else if len(answer.Results) != 3 {
+				w.Errorf("a whole page has %d of 3 posts", len(answer.Results))
 			}
-			return nil
 		})
+		return bug
 	})
 }

@@ -74,7 +74,10 @@ func TestTwoContactsCannotHaveAPostSavedOnNoReplica(t *testing.T) {
 
 // Anyone can check a peer's place, but not that no other lies before it.
 func TestKnownBugThreeContactsHidePosts(t *testing.T) {
-	simulate(t, 40, func(w *world) {
-		knownbug.Sometimes(w.T, func() error { return w.searchAmongLiars(3) })
+	knownbug.InOneOf(t, 8, func(t *testing.T) (bug error) {
+		simulate(t, 40, func(w *world) {
+			bug = w.searchAmongLiars(3)
+		})
+		return bug
 	})
 }

@@ -39,36 +39,38 @@ func (w *world) plantLetter(list shard.Shard) {
 
 // The rate is a letter's among 400,000 peers, and just below that of relays. Less upload stands for the replicas' other work.
 func TestKnownBugSearchesForPeopleByOneLetterAreFlagged(t *testing.T) {
-	simulate(t, relayNetwork, func(w *world) {
-		const perSecond, searches = 11, 130
-		crowd, list := w.addCrowd(crowdSize/2), shard.Prefix("a").Shard
-		for _, d := range w.from(list.Position())[:7] {
-			d.upload = 250_000
-		}
-		for _, d := range crowd[:len(crowd)/2] {
-			d.host.SetLink(simnet.Link{Delay: 50 * time.Millisecond})
-		}
-		w.plantLetter(list)
-		w.start()
-		var all sync.WaitGroup
-		var flagged atomic.Int32
-		rng := rand.New(rand.NewPCG(1, 1))
-		for i := range searches {
-			time.Sleep(time.Duration(rng.ExpFloat64() / perSecond * float64(time.Second)))
-			all.Go(func() {
-				if answer := must(crowd[i%len(crowd)].People(w.ctx, api.Request{Query: "a"})); answer.Partial {
-					flagged.Add(1)
-				} else if len(answer.Results) != api.DefaultLimit {
-					w.Errorf("a whole page has %d people", len(answer.Results))
-				}
-			})
-		}
-		all.Wait()
-		knownbug.Sometimes(w.T, func() error {
-			if n := flagged.Load(); n > searches/100 {
-				return fmt.Errorf("%d of %d searches are flagged", n, searches)
+	knownbug.InOneOf(t, 40, func(t *testing.T) (bug error) {
+		simulate(t, relayNetwork, func(w *world) {
+			const perSecond, searches = 11, 130
+			crowd, list := w.addCrowd(crowdSize/2), shard.Prefix("a").Shard
+			for _, d := range w.from(list.Position())[:7] {
+				d.upload = 250_000
 			}
-			return nil
+			for _, d := range crowd[:len(crowd)/2] {
+				d.host.SetLink(simnet.Link{Delay: 50 * time.Millisecond})
+			}
+			w.plantLetter(list)
+			w.start()
+			var all sync.WaitGroup
+			var flagged atomic.Int32
+			rng := rand.New(rand.NewPCG(1, 1))
+			for i := range searches {
+				time.Sleep(time.Duration(rng.ExpFloat64() / perSecond * float64(time.Second)))
+				all.Go(func() {
+					if answer := must(crowd[i%len(crowd)].People(w.ctx, api.Request{Query: "a"})); answer.Partial {
+						flagged.Add(1)
+					} else if len(answer.Results) != api.DefaultLimit {
+						w.Errorf("a whole page has %d people", len(answer.Results))
+					}
+				})
+			}
+			all.Wait()
+			if n := flagged.Load(); n > searches/10 {
+				w.Errorf("%d of %d searches are flagged", n, searches)
+			} else if n > searches/100 {
+				bug = fmt.Errorf("%d of %d searches are flagged", n, searches)
+			}
 		})
+		return bug
 	})
 }

@@ -3,6 +3,7 @@ package hostile
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,46 +22,79 @@ import (
 )
 
 func TestInAStrainedNetworkOneReaderWakesNoTreeOfLongPages(t *testing.T) {
-	const filling, lasts = 12 * time.Second, 16 * time.Second
 	for name, strained := range map[string]bool{"strained": true, "with upload to spare": false} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, relayNetwork, func(w *world) {
-				crowd := w.addCrowd(crowdSize)
-				var asked, refused, passedOn atomic.Int32
-				w.corrupt(w.members, []trick{on(wire.RelayMethod, func(c readCall) (wire.Reply[wire.Page], error) {
-					if c.request.Body.Limit <= hot.UsualDepth {
-						return c.honest()
-					}
-					if asked.Add(1); c.from.ID != w.reader.peer().ID {
-						passedOn.Add(1)
-					}
-					reply, err := c.honest()
-					if errors.Is(err, transport.ErrBusy) {
-						refused.Add(1)
-					}
-					return reply, err
-				})})
-				if strained {
-					w.corrupt(w.members, spendUpload(w.writer.peer()))
-				}
-				w.start()
-				w.publish(3)
-				var others sync.WaitGroup
-				others.Go(func() { throng(crowd, lasts, func(by *device) { w.pages(by, word, 1) }) })
-				time.Sleep(filling)
-				answer := must(w.reader.Search(w.ctx, api.Request{Query: word, Limit: api.MaxLimit}))
-				others.Wait()
-				if strained && 2*refused.Load() < asked.Load() || !strained && answer.Partial {
-					w.Errorf("relays refused %d of %d long pages (partial: %t)", refused.Load(), asked.Load(), answer.Partial)
-				}
-				if n := passedOn.Load(); strained && n > relayNetwork/4 {
-					w.Errorf("relays asked each other for %d long pages", n)
-				} else if strained && n > 0 {
-					knownbug.Sometimes(w.T, func() error { return errors.New("a relay passed the request on") })
-				}
-			})
+			long, answer := afterALongPage(t, strained, func(*world, *longPages) {})
+			if strained && 2*long.refused.Load() < long.asked.Load() || !strained && answer.Partial {
+				t.Errorf("relays refused %d of %d long pages (partial: %t)", long.refused.Load(), long.asked.Load(), answer.Partial)
+			}
+			if n := long.passedOn.Load(); strained && n > 0 {
+				t.Errorf("relays asked each other for %d long pages", n)
+			}
 		})
 	}
+}
+
+// The reader's contacts name such a relay in about one search of thirty.
+func TestKnownBugAnIdleRelayPassesOnALongPageInAStrainedNetwork(t *testing.T) {
+	knownbug.InOneOf(t, 5, func(t *testing.T) error {
+		long, _ := afterALongPage(t, true, func(w *world, long *longPages) {
+			ctx, cancel := context.WithTimeout(w.ctx, time.Second)
+			defer cancel()
+			paced(len(w.members), time.Millisecond, func(i int) {
+				request := *long.request.Load()
+				_, _ = wire.RelayMethod.Call(ctx, w.reader.Client().Endpoint, w.members[i].peer(), request) // most refuse
+			})
+		})
+		if n := long.passedOn.Load(); n > 0 {
+			return fmt.Errorf("relays asked each other for %d long pages", n)
+		}
+		return nil
+	})
+}
+
+// longPages is what relays have seen of the requests for those.
+type longPages struct {
+	asked, refused, passedOn atomic.Int32
+	request                  atomic.Pointer[wire.Request[wire.Read]]
+}
+
+// afterALongPage has one reader ask for that, and goes on while a crowd still reads the usual page.
+func afterALongPage(
+	t *testing.T, strained bool, then func(*world, *longPages),
+) (long *longPages, answer api.Answer[api.Post]) {
+	long = new(longPages)
+	const filling, lasts = 12 * time.Second, 16 * time.Second
+	simulate(t, relayNetwork, func(w *world) {
+		crowd := w.addCrowd(crowdSize)
+		w.corrupt(w.members, []trick{on(wire.RelayMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+			if c.request.Body.Limit <= hot.UsualDepth {
+				return c.honest()
+			}
+			if long.asked.Add(1); c.from.ID != w.reader.peer().ID {
+				long.passedOn.Add(1)
+			} else {
+				long.request.Store(&c.request)
+			}
+			reply, err := c.honest()
+			if errors.Is(err, transport.ErrBusy) {
+				long.refused.Add(1)
+			}
+			return reply, err
+		})})
+		if strained {
+			w.corrupt(w.members, spendUpload(w.writer.peer()))
+		}
+		w.start()
+		w.publish(3)
+		var others sync.WaitGroup
+		others.Go(func() { throng(crowd, lasts, func(by *device) { w.pages(by, word, 1) }) })
+		time.Sleep(filling)
+		answer = must(w.reader.Search(w.ctx, api.Request{Query: word, Limit: api.MaxLimit}))
+		then(w, long)
+		others.Wait()
+	})
+	return long, answer
 }
 
 func TestALanesReplicaThatCannotKeepUpLeavesRelayingToOthers(t *testing.T) {

@@ -22,26 +22,51 @@ func judge(t *testing.T, name string, assignments ...string) *report.Report {
 
 // Less upload stands for a larger crowd. Without the stalls and naps, under 1% are flagged.
 func TestKnownBugAHotTagIsFlaggedAmongStallsAndNaps(t *testing.T) {
-	t.Parallel()
-	answers := judge(t, "flare", "seed=3", "peers=150", "upload=300", "for=14s", "load=0.05", "surges=#b01 1s 14s 150 10",
-		"stalls=5%", "sleepers=15%", "nightfall=on", "full-tables=off", "data=0", "warmup=10s", "settle=1s").Answers
-	knownbug.Sometimes(t, func() error { return overOnePercentFlagged(answers) })
+	knownbug.InOneOf(t, 3, func(t *testing.T) error {
+		return flagsUpTo(t, 25, judge(t, "flare", "seed=3", "peers=150", "upload=300", "for=14s", "load=0.05",
+			"surges=#b01 1s 14s 150 10", "stalls=5%", "sleepers=15%", "nightfall=on",
+			"full-tables=off", "data=0", "warmup=10s", "settle=1s"))
+	})
 }
 
 // The lab's crowd, scaled down: a search a second for each peer, and just enough posts for lanes.
 func TestKnownBugACrowdWithLanesIsFlaggedAmongStallsAndNaps(t *testing.T) {
-	t.Parallel()
-	answers := judge(t, "crowd", "seed=1", "peers=60", "for=8s", "surges=#b01 1s 8s 60 45", "full-tables=off", "warmup=5s", "settle=1s").Answers
-	knownbug.Sometimes(t, func() error { return overOnePercentFlagged(answers) })
+	knownbug.InOneOf(t, 10, func(t *testing.T) error {
+		return flagsUpTo(t, 10, judge(t, "crowd", "seed=1", "peers=60", "for=8s", "surges=#b01 1s 8s 60 45",
+			"full-tables=off", "warmup=5s", "settle=1s"))
+	})
+}
+
+// flagsUpTo is overOnePercentFlagged, and fails the test on a wrong answer or over so many percent of flags.
+func flagsUpTo(t *testing.T, percent int, r *report.Report) error {
+	t.Helper()
+	expectOnlyLateWrites(t, r)
+	if 100*r.Answers.Partial > percent*r.Answers.Timed {
+		t.Errorf("%d of %d answers are flagged", r.Answers.Partial, r.Answers.Timed)
+	}
+	return overOnePercentFlagged(r.Answers)
+}
+
+func expectOnlyLateWrites(t *testing.T, r *report.Report) {
+	t.Helper()
+	for kind, n := range r.Broken {
+		if kind != check.StuckWrite && n > 0 {
+			t.Errorf("%s: %d", kind, n)
+		}
+	}
 }
 
 // Less upload stands for more load. This passes without the faults, and with them at a sixth of the load.
 func TestKnownBugABacklogOutlastsItsFaultsUnderLoad(t *testing.T) {
-	t.Parallel()
-	broken := judge(t, "faults", "seed=1", "peers=30", "upload=200", "for=150s", "load=13",
-		"faults=bad-packets,kill-half,cut", "fault-gap=10s", "data=30", "burst=off", "settle=60s").Broken
-	knownbug.Sometimes(t, func() error {
-		if stuck := broken[check.StuckWrite]; stuck > 0 {
+	knownbug.InOneOf(t, 3, func(t *testing.T) error {
+		r := judge(t, "faults", "seed=1", "peers=30", "upload=200", "for=150s", "load=13",
+			"faults=bad-packets,kill-half,cut", "fault-gap=10s", "data=30", "burst=off", "settle=60s")
+		expectOnlyLateWrites(t, r)
+		stuck := r.Broken[check.StuckWrite]
+		if stuck > 500 {
+			t.Errorf("%d writes are stuck, which is three times as many as usual", stuck)
+		}
+		if stuck > 0 {
 			return fmt.Errorf("%d writes are pending over a minute after the last fault", stuck)
 		}
 		return nil

@@ -30,19 +30,23 @@ func TestADeathAndAMoveToANewSubnetLeaveNoFlag(t *testing.T) {
 func whileThreeOfFiveChangeSubnets(t *testing.T, test func(*testing.T, *World)) {
 	for _, after := range []time.Duration{20 * time.Second, 40 * time.Second, time.Minute} {
 		t.Run(fmt.Sprint("after ", after), func(t *testing.T) {
-			var sockets roamers
-			InEmptyWorld(t, sockets.add, func(t *testing.T, w *World) {
-				foundIn(w, "198.20", 5)
-				for i := 2; i < 5; i++ {
-					addr := netip.MustParseAddrPort(fmt.Sprintf("198.20.%d.1:7707", 100+i))
-					w.Peers[i].Host = Must(w.Net.AddAt(addr, HomeLink))
-					_ = sockets[i].Current.Swap(w.Peers[i].Host.Listen()).Close() // it cannot fail
-				}
-				time.Sleep(after)
-				test(t, w)
-			})
+			afterThreeOfFiveChangeSubnets(t, after, test)
 		})
 	}
+}
+
+func afterThreeOfFiveChangeSubnets(t *testing.T, after time.Duration, test func(*testing.T, *World)) {
+	var sockets roamers
+	InEmptyWorld(t, sockets.add, func(t *testing.T, w *World) {
+		foundIn(w, "198.20", 5)
+		for i := 2; i < 5; i++ {
+			addr := netip.MustParseAddrPort(fmt.Sprintf("198.20.%d.1:7707", 100+i))
+			w.Peers[i].Host = Must(w.Net.AddAt(addr, HomeLink))
+			_ = sockets[i].Current.Swap(w.Peers[i].Host.Listen()).Close() // it cannot fail
+		}
+		time.Sleep(after)
+		test(t, w)
+	})
 }
 
 func TestARestartWhileThreeOfFiveChangeSubnetsLeavesNoFlag(t *testing.T) {
@@ -56,9 +60,17 @@ func TestARestartWhileThreeOfFiveChangeSubnetsLeavesNoFlag(t *testing.T) {
 
 // Just after a mover has left its seat, a death leaves four of six seats, and some of those borrow.
 func TestKnownBugADeathWhileThreeOfFiveChangeSubnetsFlagsAnswers(t *testing.T) {
-	whileThreeOfFiveChangeSubnets(t, func(t *testing.T, w *World) {
-		w.Kill(w.Peers[1])
-		err := w.Recovers(w.Peers[0])
-		knownbug.Sometimes(t, func() error { return err })
+	var after time.Duration
+	knownbug.InOneOf(t, 90, func(t *testing.T) (bug error) {
+		after = after%time.Minute + 20*time.Second
+		afterThreeOfFiveChangeSubnets(t, after, func(t *testing.T, w *World) {
+			w.Kill(w.Peers[1])
+			bug = w.Recovers(w.Peers[0])
+			w.Start(w.Peers[1])
+			if err := w.Recovers(w.Peers[0]); err != nil {
+				t.Errorf("with all five running: %v", err)
+			}
+		})
+		return bug
 	})
 }

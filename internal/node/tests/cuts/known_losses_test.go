@@ -72,23 +72,26 @@ func TestKnownBugStoppingTwoThirdsFlagsSomeAnswers(t *testing.T) {
 
 // The operator goes by the peers' roles, and ends each old peer at once, as Close, a kill or the second release does.
 func TestKnownBugReplacingMachinesQuicklyFlagsEveryAnswer(t *testing.T) {
-	InWorld(t, 5, 1000, func(t *testing.T, w *World) {
-		time.Sleep(30 * time.Second)
-		for _, old := range w.Peers {
-			seed := w.Peers[len(w.Peers)-1].Host.Addr()
-			w.Tune = func(cfg *node.Config) { cfg.Join = []netip.AddrPort{seed} }
-			added := w.Add()
-			for waited := 0; waited < 150 && Must(added.Status(w.Ctx)).Role != api.Storing; waited++ {
-				time.Sleep(200 * time.Millisecond)
+	knownbug.InOneOf(t, 300, func(t *testing.T) (bug error) {
+		InWorld(t, 5, 1000, func(_ *testing.T, w *World) {
+			time.Sleep(30 * time.Second)
+			for _, old := range w.Peers {
+				seed := w.Peers[len(w.Peers)-1].Host.Addr()
+				w.Tune = func(cfg *node.Config) { cfg.Join = []netip.AddrPort{seed} }
+				added := w.Add()
+				for waited := 0; waited < 150 && Must(added.Status(w.Ctx)).Role != api.Storing; waited++ {
+					time.Sleep(200 * time.Millisecond)
+				}
+				Must(0, old.Close())
+				old.Up = false
 			}
-			Must(0, old.Close())
-			old.Up = false
-		}
-		time.Sleep(3 * time.Minute)
-		knownbug.Sometimes(t, func() error { return flagsEveryAnswer(w, w.AnyUp()) })
+			time.Sleep(3 * time.Minute)
+			bug = flagsEveryAnswer(w, w.AnyUp())
 
-		w.Retire(w.Peers[5:], w.Peers[:5])
-		w.Settle()
-		w.Save(w.AnyUp(), api.Draft{Text: "storm"})
+			w.Retire(w.Peers[5:], w.Peers[:5])
+			w.Settle()
+			w.Save(w.AnyUp(), api.Draft{Text: "storm"})
+		})
+		return bug
 	})
 }

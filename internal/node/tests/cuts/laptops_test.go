@@ -108,7 +108,10 @@ func TestKnownBugTwelveLaptopsThatSleepAtNightAreFlaggedByDay(t *testing.T) {
 	Long(t)
 	var flagged, searches atomic.Int64
 	t.Cleanup(func() {
-		knownbug.Sometimes(t, func() error {
+		if 3*flagged.Load() > 2*searches.Load() {
+			t.Errorf("%d of %d answers are flagged, which is twice as many as usual", flagged.Load(), searches.Load())
+		}
+		knownbug.Always(t, func() error {
 			if 100*flagged.Load() >= 5*searches.Load() {
 				return fmt.Errorf("%d of %d answers by day are flagged", flagged.Load(), searches.Load())
 			}

@@ -14,25 +14,28 @@ import (
 func TestEarlyBirdsFindPostsWithoutTheLastTwoToSleep(t *testing.T) {
 	for name, off := range map[string]bool{"asleep": false, "switched off": true} {
 		t.Run(name, func(t *testing.T) {
-			OverDays(t, 10, 0, func(t *testing.T, c *Calendar) {
-				c.Save(c.Peers[0], api.Draft{Text: "evening"})
-				how := absence{switchedOff: off, together: true}
-				for i := range c.Peers {
-					closeAll(c, c.Peers[i:i+1], how)
-				}
-				openAll(c, c.Peers[:8], how)
-				time.Sleep(2 * time.Minute)
-				if len(Must(c.Peers[0].Search(c.Ctx, api.Request{Query: "evening"})).Results) != 1 {
-					t.Error("the post is not found")
-				}
-				morning := Must(c.Peers[0].Publish(c.Ctx, api.Draft{Text: "morning"}))
-				time.Sleep(2 * time.Minute)
-				knownbug.Sometimes(t, func() error {
-					if Must(c.Peers[0].Receipt(c.Ctx, morning.ID)).State != api.Saved {
-						return errors.New("eight of ten save nothing")
+			knownbug.InOneOf(t, 8, func(t *testing.T) (bug error) {
+				OverDays(t, 10, 0, func(t *testing.T, c *Calendar) {
+					c.Save(c.Peers[0], api.Draft{Text: "evening"})
+					how := absence{switchedOff: off, together: true}
+					for i := range c.Peers {
+						closeAll(c, c.Peers[i:i+1], how)
 					}
-					return nil
+					openAll(c, c.Peers[:8], how)
+					time.Sleep(2 * time.Minute)
+					if len(Must(c.Peers[0].Search(c.Ctx, api.Request{Query: "evening"})).Results) != 1 {
+						t.Error("the post is not found")
+					}
+					morning := Must(c.Peers[0].Publish(c.Ctx, api.Draft{Text: "morning"}))
+					time.Sleep(2 * time.Minute)
+					saved := func() bool { return Must(c.Peers[0].Receipt(c.Ctx, morning.ID)).State == api.Saved }
+					if !saved() {
+						bug = errors.New("eight of ten save nothing")
+					}
+					openAll(c, c.Peers[8:], how)
+					c.Eventually("it is saved once all are awake", saved)
 				})
+				return bug
 			})
 		})
 	}

@@ -217,19 +217,21 @@ func growRoaming(c *Calendar) *Roaming {
 
 // To the three it reads like the failover above.
 func TestKnownBugARunningPeerChangesItsAddressWhileTwoOfFiveAreDown(t *testing.T) {
-	OverDays(t, 4, 0, func(t *testing.T, c *Calendar) {
-		socket := growRoaming(c)
-		c.KillAll(c.Peers[2:4])
-		time.Sleep(time.Minute)
-		mover := c.Peers[4]
-		mover.Host.SetState(simnet.Asleep)
-		mover.Host = Must(c.Net.Add(HomeLink))
-		_ = socket.Current.Swap(mover.Host.Listen()).Close() // it cannot fail
-		err := c.Recovers(c.Peers[0])
-		knownbug.Sometimes(t, func() error { return err })
-		startAll(c, c.Peers[2:3])
-		time.Sleep(time.Minute)
-		c.SaveAllOverTheRing()(c.Peers[0])
+	knownbug.InOneOf(t, 8, func(t *testing.T) (bug error) {
+		OverDays(t, 4, 0, func(_ *testing.T, c *Calendar) {
+			socket := growRoaming(c)
+			c.KillAll(c.Peers[2:4])
+			time.Sleep(time.Minute)
+			mover := c.Peers[4]
+			mover.Host.SetState(simnet.Asleep)
+			mover.Host = Must(c.Net.Add(HomeLink))
+			_ = socket.Current.Swap(mover.Host.Listen()).Close() // it cannot fail
+			bug = c.Recovers(c.Peers[0])
+			startAll(c, c.Peers[2:3])
+			time.Sleep(time.Minute)
+			c.SaveAllOverTheRing()(c.Peers[0])
+		})
+		return bug
 	})
 }
 
@@ -337,8 +339,14 @@ func TestCopiesOfTwoPeersBeyondACutMakeNoSecondSide(t *testing.T) {
 
 // The originals save with a third until their standing runs out. Beyond the cut that is two old disks and a crash.
 func TestKnownBugCopiesOfTwoReplicasHideAPostOfACutsFirstSeconds(t *testing.T) {
-	OverDays(t, 8, 0, func(t *testing.T, c *Calendar) {
-		sides := startTwoCopiesBeyondACut(c)
-		knownbug.Sometimes(t, func() error { return c.PostOnBothSides(sides, standing.Term) })
+	knownbug.InOneOf(t, 8, func(t *testing.T) (bug error) {
+		OverDays(t, 8, 0, func(t *testing.T, c *Calendar) {
+			sides := startTwoCopiesBeyondACut(c)
+			bug = c.PostOnBothSides(sides, standing.Term)
+			if err := c.PostOnBothSides(sides, standing.Term); err != nil {
+				t.Errorf("after the first seconds: %v", err)
+			}
+		})
+		return bug
 	})
 }

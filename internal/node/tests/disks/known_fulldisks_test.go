@@ -2,6 +2,7 @@ package disks_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,21 +14,24 @@ import (
 
 // Each disk fills at another post, so every replica lacks something that a fellow holds.
 func TestKnownBugDisksThatFillTogetherFlagReads(t *testing.T) {
-	InWorld(t, 8, 1000, func(t *testing.T, w *World) {
-		storing, writer, words := w.Peers, w.AddOutsider(), Numbered("word", 20)
-		time.Sleep(30 * time.Second)
-		for i, p := range storing {
-			p.Disk.SetFull(true)
-			Must(writer.Publish(w.Ctx, api.Draft{Text: strings.Join(words[i:], " ")}))
-		}
-		time.Sleep(2 * time.Minute)
-		knownbug.Sometimes(t, func() error {
-			for _, word := range words {
-				if Must(writer.Search(w.Ctx, api.Request{Query: word})).Partial {
-					return errors.New("an answer is flagged, though every peer runs and can read")
-				}
+	knownbug.InOneOf(t, 8, func(t *testing.T) (bug error) {
+		InWorld(t, 8, 1000, func(_ *testing.T, w *World) {
+			storing, writer, words := w.Peers, w.AddOutsider(), Numbered("word", 20)
+			time.Sleep(30 * time.Second)
+			for i, p := range storing {
+				p.Disk.SetFull(true)
+				Must(writer.Publish(w.Ctx, api.Draft{Text: strings.Join(words[i:], " ")}))
 			}
-			return nil
+			time.Sleep(2 * time.Minute)
+			flagged := func(word string) bool { return Must(writer.Search(w.Ctx, api.Request{Query: word})).Partial }
+			if slices.ContainsFunc(words, flagged) {
+				bug = errors.New("an answer is flagged, though every peer runs and can read")
+			}
+			for _, p := range storing {
+				p.Disk.SetFull(false)
+			}
+			w.Eventually("room ends the flags", func() bool { return !slices.ContainsFunc(words, flagged) })
 		})
+		return bug
 	})
 }

@@ -145,15 +145,18 @@ func TestARollCallCountsASnapshotThatKnowsNothingOfTheRange(t *testing.T) {
 // Only the two other holders have heard the snapshot's later stamps.
 func TestKnownBugASnapshotThatNobodyNoticesHidesAPost(t *testing.T) {
 	Long(t)
-	OverDays(t, 16, 0, func(t *testing.T, c *Calendar) {
-		loseAFarSidesPost(c, 1, true)
-		time.Sleep(4 * time.Minute)
-		knownbug.Sometimes(t, func() error {
+	knownbug.InOneOf(t, 5, func(t *testing.T) (bug error) {
+		OverDays(t, 16, 0, func(_ *testing.T, c *Calendar) {
+			third, saved := loseAFarSidesPost(c, 1, true)
+			time.Sleep(4 * time.Minute)
 			if c.WrongAnswers(c.AnyUp(), []string{"beacon"}, 1) > 0 {
-				return errors.New("a whole answer lacks a saved post")
+				bug = errors.New("a whole answer lacks a saved post")
 			}
-			return nil
+			c.Start(third)
+			time.Sleep(2 * time.Minute)
+			c.Expect("beacon", saved)
 		})
+		return bug
 	})
 }
 

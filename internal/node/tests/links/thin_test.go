@@ -24,41 +24,67 @@ func postAtOnce(w *World, p *Peer, posts, words int) {
 }
 
 func TestABurstOfPostsOnAThinLinkIsSavedAndSparesSearches(t *testing.T) {
-	for _, c := range []struct {
-		kbit          int
-		queue, within time.Duration
-	}{
-		{64, 300 * time.Millisecond, 3 * time.Minute},
-		{128, 50 * time.Millisecond, 90 * time.Second},
+	for _, link := range []thinLink{
 		{128, 300 * time.Millisecond, 90 * time.Second},
 		{128, 2 * time.Second, 90 * time.Second},
 		{512, 300 * time.Millisecond, 20 * time.Second},
 	} {
-		t.Run(fmt.Sprint(c.kbit, " kbit/s, queue ", c.queue), func(t *testing.T) {
-			InWorld(t, 8, 1000, func(t *testing.T, w *World) {
-				phone := addPhone(w)
-				w.Save(phone, api.Draft{Text: "hello"})
-				phone.Host.SetLink(simnet.Link{Delay: 20 * time.Millisecond, UpBitsPerSecond: 1000 * c.kbit, Queue: c.queue})
-				began, before := time.Now(), phone.Host.Sent()
-				postAtOnce(w, phone, 10, 40)
-				searches, flagged := 0, 0
-				for ; len(Must(phone.Pending(w.Ctx))) > 0 && time.Since(began) <= c.within; searches++ {
-					if !isWhole(w, phone, "hello") {
-						flagged++
-					}
-					time.Sleep(time.Second)
-				}
-				took := time.Since(began)
-				t.Logf("%v, %d kB; %d of %d searches flagged", took, (phone.Host.Sent()-before)/1000, flagged, searches)
-				// The first may meet the burst that showed the link's speed.
-				if missed := took > c.within || flagged > 1; missed && c.kbit > 128 {
-					t.Fail()
-				} else if missed {
-					knownbug.Sometimes(t, func() error { return fmt.Errorf("%d searches were flagged in %v", flagged, took) })
-				}
-			})
+		t.Run(fmt.Sprint(link.kbit, " kbit/s, queue ", link.queue), func(t *testing.T) {
+			if _, flagged := link.saveABurst(t); flagged != nil {
+				t.Error(flagged)
+			}
 		})
 	}
+}
+
+// Searches are flagged meanwhile in up to one run of ten.
+func TestABurstOfPostsOnAPoorLinkIsSaved(t *testing.T) {
+	for _, link := range []thinLink{
+		{64, 300 * time.Millisecond, 4 * time.Minute},
+		{128, 50 * time.Millisecond, 2 * time.Minute},
+	} {
+		t.Run(fmt.Sprint(link.kbit, " kbit/s, queue ", link.queue), func(t *testing.T) { t.Log(link.saveABurst(t)) })
+	}
+}
+
+func TestKnownBugABurstOfPostsOnAPoorLinkFlagsSearches(t *testing.T) {
+	knownbug.InOneOf(t, 12, func(t *testing.T) error {
+		_, flagged := thinLink{48, 300 * time.Millisecond, 10 * time.Minute}.saveABurst(t)
+		return flagged
+	})
+}
+
+// thinLink is a phone's uplink, and the time in which it must save ten long posts.
+type thinLink struct {
+	kbit          int
+	queue, within time.Duration
+}
+
+// saveABurst returns an error if the phone's searches are flagged meanwhile.
+func (l thinLink) saveABurst(t *testing.T) (took time.Duration, err error) {
+	InWorld(t, 8, 1000, func(t *testing.T, w *World) {
+		phone := addPhone(w)
+		w.Save(phone, api.Draft{Text: "hello"})
+		phone.Host.SetLink(simnet.Link{Delay: 20 * time.Millisecond, UpBitsPerSecond: 1000 * l.kbit, Queue: l.queue})
+		began, before := time.Now(), phone.Host.Sent()
+		postAtOnce(w, phone, 10, 40)
+		searches, flagged := 0, 0
+		for ; len(Must(phone.Pending(w.Ctx))) > 0 && time.Since(began) <= l.within; searches++ {
+			if !isWhole(w, phone, "hello") {
+				flagged++
+			}
+			time.Sleep(time.Second)
+		}
+		took = time.Since(began)
+		t.Logf("%v, %d kB", took, (phone.Host.Sent()-before)/1000)
+		if took > l.within {
+			t.Errorf("posts are pending after %v", l.within)
+		}
+		if flagged > 1 { // the first may meet the burst that showed the link's speed
+			err = fmt.Errorf("%d of %d searches were flagged", flagged, searches)
+		}
+	})
+	return took, err
 }
 
 func TestABurstOfPostsAddsLittleDelayToAnUplink(t *testing.T) {
@@ -134,8 +160,7 @@ func TestALinkBelowTheUploadLimitKeepsNoPostPending(t *testing.T) {
 		postAtOnce(w, phone, 10, 40)
 		time.Sleep(time.Minute)
 		if left := len(Must(phone.Pending(w.Ctx))); left > 0 {
-			knownbug.Sometimes(t, func() error { return fmt.Errorf("%d of 10 posts are pending after a minute", left) })
-			w.Eventually("all are saved", func() bool { return len(Must(phone.Pending(w.Ctx))) == 0 })
+			t.Errorf("%d of 10 posts are pending after a minute", left)
 		}
 	})
 }

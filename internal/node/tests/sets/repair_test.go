@@ -171,8 +171,11 @@ func TestEveryReplicaSendsPartOfALargeShard(t *testing.T) {
 // The copy can be over before every replica has had a turn.
 func TestEveryReplicaSendsPartOfALargeShardWithNoBudget(t *testing.T) {
 	Long(t)
-	InWorld(t, ring.Replicas-1, 10_000, func(t *testing.T, w *World) {
-		knownbug.Sometimes(t, func() error { return copyALargeShard(t, w, func() {}) })
+	knownbug.InOneOf(t, 40, func(t *testing.T) (bug error) {
+		InWorld(t, ring.Replicas-1, 10_000, func(t *testing.T, w *World) {
+			bug = copyALargeShard(t, w, func() {})
+		})
+		return bug
 	})
 }
 
