@@ -7,6 +7,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
@@ -55,19 +56,19 @@ func (r *Replica) leadsTo(ctx context.Context, from, to shard.Shard, id posting.
 		return true
 	}
 	order := from.OrderOf(id)
-	var next []shard.Shard
+	var next []shard.Handover
 	r.Survey(ctx, from, order, order, transport.Repair, func(pages []wire.Page) bool {
-		shown := map[shard.Handover]int{}
 		for _, page := range pages {
-			for _, h := range slices.Compact(shard.Covering(page.Handovers, order)) {
-				if shown[h]++; shown[h] == ring.Quorum && from.Allows(h) && !h.IsClosure() {
-					next = append(next, from.Child(h, order))
+			for _, h := range shard.Covering(page.Handovers, order) {
+				shown := quorum.Count(pages, func(p wire.Page) bool { return slices.Contains(p.Handovers, h) })
+				if shown >= ring.Quorum && from.Allows(h) && !h.IsClosure() && !slices.Contains(next, h) {
+					next = append(next, h)
 				}
 			}
 		}
 		return len(next) > 0
 	})
-	return slices.ContainsFunc(next, func(child shard.Shard) bool { return r.leadsTo(ctx, child, to, id) })
+	return slices.ContainsFunc(next, func(h shard.Handover) bool { return r.leadsTo(ctx, from.Child(h, order), to, id) })
 }
 
 // noteBackdated keeps the time at which a post with an earlier date is written on a side that has started over.
