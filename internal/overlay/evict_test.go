@@ -21,7 +21,8 @@ func TestAMemberLearnsOfAnEvictionThatCrossedItsAnswer(t *testing.T) {
 		judge.mu.Unlock()
 		judge.probed(e, true)
 
-		pulled, err := ExchangeMethod.Call(w.t.Context(), stalled.endpoint, judge.peer(), Exchange{Span: Span{Parts: 1}, Limit: 1})
+		pull := Exchange{Span: Span{Parts: 1}, Limit: 1}
+		pulled, err := ExchangeMethod.Call(w.t.Context(), stalled.endpoint, judge.peer(), pull)
 		evicts := func(f Fact) bool { return f.Record == e.Record && f.Evicted && len(f.Votes) == maxVotes }
 		if !slices.ContainsFunc(pulled.Facts, evicts) && !judge.Neighbours(stalled.peer()) {
 			w.t.Errorf("its pull brings %d facts, and no votes: %v", len(pulled.Facts), err)
