@@ -141,3 +141,14 @@ It took 20 minutes and 237 core-hours in its stages, or 333 as held. This day's 
 ## Real faults on 20 machines
 
 **Questions.** On one machine the lab only imitates cuts and losses of power. With real files, do the promises hold if machines are cut off, lose their unsynced writes and are destroyed during the event? How long do searches and posts then wait?
+
+**Answers,** at 7fcb1182, with the storm on 2,000 peers in real time. Three machines were cut off for 25 s, two lost power for 8 s, and two were destroyed.
+No saved post was lost, and the slowest answer took 1.5 s. But **one range never saved again,** so nine writes were pending in the audit. Two of its replicas had re-formed the set, while the others went on with the voters' leave.
+With four cores each, the machines were also late during the faults.
+
+## Every size with one commit
+
+Since the last run of 400,000, lanes [fold without the few that do not answer](folding-lanes.md), a term's plain page [has its own ration of reads](side-queries-starve-the-tree.md), and ranges with hostile voters [save on the votes that they have](voters.md).
+
+**Questions.** With seed 9006 again, does the audit pass, and are the spells gone? No smaller network showed the audit's failure until a dead lane was planted in it, so only this run can tell whether that was the cause.
+How much do waits and bytes grow from 2,000 peers to 20,000, 100,000 and 400,000 with the same code? Does the range that the real faults stopped now save again?
