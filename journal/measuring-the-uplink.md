@@ -22,7 +22,11 @@ Loss and delay now only prompt a measurement, which costs a wide link 5 kB, at m
 - **A flooded link passes no pair**, since the first datagram fills its queue. On 2 seeds of 20, ten rounds gave no reading. A round without proof now halves the budget, if requests were lost during it.
 - **A doubt at a quarter lost** missed a link of 500 kbit/s. It is now an eighth, and stays until it has been looked into.
 - **Leaving if no fellow had gone for a minute** was a race. Four thin replicas of one word measured in step. On 3 seeds of 50, three left before any had heard of the others, and the range stayed `partial`.
-  Each now takes the farewell of a stopping peer, in which all eight fellows must say that they stay.
+  Each now says in its votes that it is stopping, and all eight fellows must say that they stay.
+- **The whole farewell of a stopping peer** did that at first. In `phones` on 2,000 peers, six thin members left before the traffic, two only after it, and one never, and nine writes did not resume.
+  Under load its census does not get through. Only the fellows are now asked, with 8 s to answer. That was tried on seeds 1 and 2 of
+  `run phones --mode virtual --peers 200 --load 1 --for 60s --set warmup=1s --set lead-in=1s --set thin-links=12% --set data=5`, with real posts. Other changes came between the two builds.
+  Thin members that left went from 1 and 0 to 2 and 5, all after the traffic, and writes that did not resume from 0 and 24 to none. The large run was not repeated.
 
 ## What an attacker gains
 
@@ -59,4 +63,4 @@ Each ended with its second or third answer.
 
 - A link that lets short bursts through at full speed and drops the excess, with no queue, looks wide. Its owner must still set `--max-upload`.
 - A restarted peer stores again until it has measured anew.
-- A thin member of a network of nine or fewer stays, and its own posts have only their share of its budget.
+- A thin member of a network of nine or fewer stays, and one among busy or changing fellows can take minutes to leave. Meanwhile its own posts have only their share of its budget.

@@ -1,6 +1,8 @@
 package overlay
 
 import (
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/async"
@@ -76,8 +78,7 @@ func (o *Overlay) gauge() upload.Reading {
 func (o *Overlay) leaveOnceSpared() {
 	for range regaugeAsMember / upkeepTime {
 		if fellows := o.settledFellows(); fellows != nil {
-			f := o.beginFarewell(o.clock.Now().UnixMilli(), fellows)
-			spared := f != nil && o.takeFarewell(o.ctx, f) == standing.Spared
+			spared := o.allStay(fellows)
 			o.mu.Lock()
 			o.baseline().EndFarewell()
 			o.setTooThin(spared)
@@ -89,12 +90,30 @@ func (o *Overlay) leaveOnceSpared() {
 	}
 }
 
-// settledFellows returns this member's fellow replicas as sets of one, so that a farewell needs each to say that it
-// stays. It returns nil if one has lately gone, or if the network has no voter to spare.
-func (o *Overlay) settledFellows() (fellows [][]peerid.Peer) {
+// allStay begins a farewell, and reports whether every fellow stores and has not begun one earlier.
+// A whole census would not get out through a thin link in time.
+func (o *Overlay) allStay(fellows []peerid.Peer) bool {
+	since := o.clock.Now().UnixMilli()
+	if o.beginFarewell(since, nil) == nil {
+		return false
+	}
+	stays := make([]bool, len(fellows))
+	var asking sync.WaitGroup
+	for i, p := range fellows {
+		asking.Go(func() {
+			rep, err := ask(o.ctx, o.router, DigestMethod, p, Digest{Ballot: &Ballot{Farewell: true}}, upkeepTime)
+			stays[i] = err == nil && rep.Vote != standing.Vote{} && (rep.Vote.Stopping == 0 || rep.Vote.Stopping > since)
+		})
+	}
+	asking.Wait()
+	return !slices.Contains(stays, false)
+}
+
+// settledFellows returns this member's fellow replicas, or nil if one has lately gone or no member can be spared.
+func (o *Overlay) settledFellows() (fellows []peerid.Peer) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if !o.own.member || len(o.table.live) <= ring.Voters {
+	if !o.own.member || len(o.table.live) <= ring.Voters || !o.canSpareOne() {
 		return nil
 	}
 	near, now := o.table.nearArc(ring.Replicas-1), o.clock.Elapsed()
@@ -104,7 +123,7 @@ func (o *Overlay) settledFellows() (fellows [][]peerid.Peer) {
 		}
 	}
 	for _, e := range o.table.around(o.self.Pos, ring.Replicas-1) {
-		fellows = append(fellows, []peerid.Peer{e.Peer})
+		fellows = append(fellows, e.Peer)
 	}
 	return fellows
 }
