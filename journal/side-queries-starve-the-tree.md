@@ -30,6 +30,12 @@ The runs leave only 1 s to settle, so all of them fail their audit with 24 to 45
 The nine reads a second that were assured to other queries cost more than a busy peer's share for asking, and all of its calls wait in one queue.
 
 **Price.** Anyone can make a relay feed a plain page, and so end its reads for other queries while it is short of upload.
+A crowd with no other queries gains nothing, and may lose. With `crowd` on 800 peers for 20 s, 800 searches and 100 posts a second, and 15 s to settle, both seeds had more flags. Single runs cannot tell that from chance.
+
+| Seed | Flagged of 16,000 | Lack a post | p50 / p95, ms | Writes that did not resume |
+|--:|--:|--:|--:|--:|
+| 3 | 29 to 69 | 19 to 9 | 101 / 374 to 101 / 381 | 0 to 18 |
+| 4 | 254 to 347 | 215 to 307 | 127 / 653 to 133 / 711 | 234 to 230 |
 
 **Not built.** A tree in another place for each query would spread the load, but readers, contacts and notices all find relays by the home.
 Roots still answer half of their calls with `busy`, probably for queries that fill no page. Contacts should stop advising relays for those.

@@ -104,3 +104,9 @@ Not traced: those gaps, two bursts of flags 15 and 21 s into the event, and the 
 - **The tree of long pages.** One depth of 120 for all would add about 1 kB of references to each signed page, and a hot tag's roots would read five times as much.
 - **Outlines and keepers.** In a notice, three replicas must sign the same bytes, so its time is coarse, and a lease is up to 7.5 s old already. It would have to be flooded about every second to stay under 9.5 s.
   Nor do replicas see the crowd that an outline keeps away, so they could not know when to stop. This was reasoned, not run.
+
+## The order of a ballot
+
+A vote signs only the order of its own list, so a relay could place candidates that no vote lists together as it liked. With one holder it could hide a person, and with three a post, with no flag.
+Results that are not ranked must now be newest first, and a ballot with a cut list ends at the last candidate that every vote lists. Signing the rank of each list's end would also have done, but needs a new field.
+Three holders and a relay can still hide people, and posts that are tied with a page's last. That is reasoned, and has no test.

@@ -21,7 +21,9 @@ func numberedKey(n int) ed25519.PrivateKey {
 
 // expectNoGap has each holder vote for a list, and a relay put the candidates in an order of its own and send some.
 // A page that the ballot proves must not reach past a due record that it lacks.
-func expectNoGap(t *testing.T, read wire.Read, due *posting.Record, candidates, sent []*posting.Record, lists ...[]*posting.Record) {
+func expectNoGap(
+	t *testing.T, read wire.Read, due *posting.Record, candidates, sent []*posting.Record, lists ...[]*posting.Record,
+) {
 	query, now := vote.Query{Home: read.Shard, Filter: read.Filter}, time.Now()
 	var ballots []wire.Ballot
 	var holders lease.Set
