@@ -74,10 +74,11 @@ These runs have 500 peers in virtual time. Their build gives 100 posts a second 
 |---|--:|--:|
 | 80 lanes, as the storm's sleepers wake | 31 | |
 | 336 lanes, likewise | 45 | |
-| 80 lanes, with 40 searches a second, among stalls and naps | about 41 | about 35 |
+| 80 lanes, with 40 searches a second, among stalls and naps | about 35 | about 29 |
+| 84 lanes with a true 1,400 posts a second, on 1,400 peers | about 33 | about 33 |
 | 80 lanes, of which five answer no fold (`TestAFewLanesThatCannotBeClosedHoldUpNoFold`) | never: 59 of 60 answers fail | under 45 |
 
-While the term is searched for, each holder spends half of its upload on lanes that its vote cannot finish, and a pass over 80 takes 6 s and not 3. So two failed passes used up the margin, and failing was easy:
+While the term is searched for, each holder spends half of its upload on lanes that its vote cannot finish, and a pass over 80 takes 6 s and not 3. So three failed passes would use up the margin, and failing was easy:
 
 - One lane without a quorum voided the census. About one write in a hundred to a shard takes over 2 s in that storm, and its flooders aim at the shards that were last read. A census only picks the cut, so it now needs just most lanes.
 - One lane that had not settled withheld the whole fold. A page now excepts up to eight, which is half of what a vote may read. A reader weighs each exception as it does the fold, so liars can add few.
