@@ -85,6 +85,8 @@ While the term is searched for, each holder spends half of its upload on lanes t
 - A round's 2.5 s began while its calls queued behind a drain's. It now waits for upload first, and the drain waits for the fold.
 - Every lane was asked every 4 s while it settled. It now says when it will have.
 
+Once folded, the term bore 51 and 68 searches in 0.3 s, 43 s after its last post and crowd. None was flagged, and the slowest took 1,090 ms.
+
 **What failed.** Paced by the scheduler alone, two passes over 336 lanes took 11 s and not 28. But among 20 members it flagged a search again, so the 30% stay.
 
 **Set aside on paper.** Five closed replicas need no 11 s, but one lane in seven has fewer. A census could bisect its way to the newest turns, which saves one pass of three.

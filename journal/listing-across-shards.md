@@ -20,8 +20,10 @@ Single runs of one seed in virtual time, which does not replay exactly. Waits ar
 | Before | 372 / 1,198 | 40% | 10 of 152 |
 | The first cure, and no listers from shards without the mark | 337 / 1,451 | 30% | 10 of 151 |
 | All four | 330 / 919 | 27% | 8 of 152 |
+| With the wait for a fifth page, and other changes made meanwhile | 315 / 852 | 26% | 4 of 152 |
+| The same on seed 2, which has no run before | 252 / 452 | 3% | 0 of 144 |
 
-The eight that are left fall in one second, in which the word's home had no three sure pages. Seven of them were covered by the other word.
+The third row's eight fall in one second, in which the word's home had no three sure pages. Seven of them were covered by the other word.
 The list of a million is alike: seven of its eight flags in one run were covered, in a spell when reads met three or four holders in doubt. Neither is about listing.
 
 **The rule is as strong.** A hand-over still excuses nothing by itself. To get a referred post shown, liars need three listers in the child, and three are enough anywhere.
