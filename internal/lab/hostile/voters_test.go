@@ -134,12 +134,12 @@ func TestARangeAmongThreeLiarsIsWholeAgainAfterNaps(t *testing.T) {
 
 func TestARangeSavesOnTheVotesThatItsForgersCast(t *testing.T) {
 	inLargeNetwork(t, func(w *world, voters []*device) {
-		w.corrupt(voters[1:2], lieAboutSets()[1:])
-		w.corrupt(voters[5:7], poisonRepair(forgeries()...))
+		w.corrupt(voters[8:], lieAboutSets()[1:])
+		w.corrupt(voters[2:5], poisonRepair(forgeries()[0]))
 		w.start()
 		w.publish(1)
 		time.Sleep(due)
-		setState([]*device{voters[3], voters[4], voters[7]}, simnet.Asleep)
+		setState(voters[5:8], simnet.Asleep)
 		time.Sleep(due)
 		w.saveWithin(2 * due)
 	})
