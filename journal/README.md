@@ -63,6 +63,7 @@ Also: [moved-or-restored](moved-or-restored.md), [snapshots-nobody-can-notice](s
 - [false-routes](false-routes.md): a post that was saved on five strangers.
 - [serving](serving.md): replicas that will not serve.
 - [seals](seals.md): why three replicas sign a hand-over.
+- [hostile-voters](hostile-voters.md): why ranges among liars stopped saving, and the votes that count now.
 - [mixes-of-liars](mixes-of-liars.md): what different liars achieve together.
 
 Also: [false-accusers](false-accusers.md), [local-refutations](local-refutations.md).

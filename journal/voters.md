@@ -85,7 +85,7 @@ A harsher storm shows long stops on one core:
     murmur-lab run storm --mode virtual --peers 200 --for 4m --seed 1 --load 0.2 --set data=3 --set nat=0% --set hostile=12% --set sleepers=30% --set event=none
 
 Twenty ranges there stopped for over a minute. Those that we read had lost five voters. One stayed re-formed after all had woken.
-A set that it named meanwhile had three hostile voters, and two of its honest ones listed some fifteen more sets, so that their votes did not count.
+A set that it named meanwhile had three hostile voters, and two of its honest ones listed some fifteen more sets, so that their votes did not count. [That cause](hostile-voters.md) has since been mended.
 
 | Tried or weighed | Outcome |
 |---|---|
