@@ -41,6 +41,7 @@ We put that at 1 to 2% of runs on 400,000 peers. Lifting the ration for a set th
 - **Any group of five voters may renew.** The model refuted it at once: a peer that such a group leaves out drops its debts, and the voters never knew them.
 - **Any holder may owe its own set.** A newcomer then joined with part of its window.
 - **A re-formed set may owe anything after 15 s.** An independent, model-run test then had one voter flag a range for a day, by listing strangers.
+  Three of its six cases still fail in 16 of 36 runs, and did in 14 before any of these changes. A fourth fails in 2 of 20, and was not counted before. The likely cause is the older rule by which a peer that is stuck for 40 s owes anything.
 - **A liar that invents sets may vote too.** One in 24 of its sets is in ring order by chance, and those came to be owed.
 - The new renewal saves the table in mid-trial. A repeated claim waited for that sync, and an honest gate with a slow disk was convicted. Such a claim is now answered from what is on disk.
 
