@@ -93,6 +93,7 @@ Also: [exports](exports.md).
 ## The lab
 
 - [climbing-to-full-size](climbing-to-full-size.md): each run on many machines, with its question and its answer.
+- [earlier-figures](earlier-figures.md): runs that no longer describe the product. *Replaced* by [performance](../docs/performance.md).
 - [lab-steps](lab-steps.md): a slowed clock that follows the load.
 - [lab-clock](lab-clock.md): slowing Go's clock. *Partly replaced* by [lab-steps](lab-steps.md): the fixed factor and the timetable.
 - [lab-cold](lab-cold.md): what a small run hides.
