@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -19,11 +20,11 @@ func numberedKey(n int) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32d", n))
 }
 
-// expectNoGap has each holder vote for a list, and a relay put the candidates in an order of its own and send some.
+// gapIn has each holder vote for a list, and a relay put the candidates in an order of its own and send some.
 // A page that the ballot proves must not reach past a due record that it lacks.
-func expectNoGap(
+func gapIn(
 	t *testing.T, read wire.Read, due *posting.Record, candidates, sent []*posting.Record, lists ...[]*posting.Record,
-) {
+) error {
 	query, now := vote.Query{Home: read.Shard, Filter: read.Filter}, time.Now()
 	var ballots []wire.Ballot
 	var holders lease.Set
@@ -40,11 +41,12 @@ func expectNoGap(
 	receipt := Receipt{Read: &read, Matcher: matcher, Wanted: 20, Asked: now, Now: now, NetworkNow: now}
 	page, proven := receipt.Signed(PageOf(matcher, sent, nil), &reply, holders)
 	if !proven || !query.IsGenuine(reply.Ballot) || slices.Contains(page.Matches, due) {
-		return
+		return nil
 	}
 	if place := slices.Index(InOrder(matcher, append(page.Matches, due)), due); place < len(page.Matches) {
-		t.Errorf("a proven page of %d lacks the due result that belongs in place %d", len(page.Matches), place)
+		return fmt.Errorf("a proven page of %d lacks the due result that belongs in place %d", len(page.Matches), place)
 	}
+	return nil
 }
 
 // The relay puts the liars' old posts first, and sends no more than those.
@@ -59,7 +61,11 @@ func TestThreeHoldersAndARelayCannotHideAPostByTheOrderOfABallot(t *testing.T) {
 	honest, theirs := posts[:1], posts[1:]
 	filter := shard.Filter{Mode: shard.Query, Text: "storm"}
 	read := wire.Read{Shard: shard.Word("storm").Shard, Filter: filter, High: shard.Top()}
-	expectNoGap(t, read, honest[0], slices.Concat(theirs, honest), theirs, theirs, theirs, theirs, honest, honest, honest)
+	candidates := slices.Concat(theirs, honest)
+	gap := gapIn(t, read, honest[0], candidates, theirs, theirs, theirs, theirs, honest, honest, honest)
+	if gap != nil {
+		t.Error(gap)
+	}
 }
 
 // Two honest holders vote just before nearer names fill the list, and three just after. The relay puts those names
@@ -81,5 +87,27 @@ func TestOneHolderAndARelayCannotHideAPersonByTheOrderOfABallot(t *testing.T) {
 	after, before := people[:UsualDepth], people[UsualDepth:]
 	read := wire.Read{Shard: shard.Prefix("ana").Shard, Filter: filter, High: shard.Top()}
 	lie := before[1:]
-	expectNoGap(t, read, before[0], slices.Concat(before, after), lie, lie, before, before, after, after, after)
+	gap := gapIn(t, read, before[0], slices.Concat(before, after), lie, lie, before, before, after, after, after)
+	if gap != nil {
+		t.Error(gap)
+	}
+}
+
+// The liars date their posts like the one that they hide.
+func TestKnownBugThreeHoldersAndARelayHideAPostAmongItsTies(t *testing.T) {
+	filter, at := shard.Filter{Mode: shard.Query, Text: "storm"}, time.Now().Add(-time.Hour)
+	var posts []*posting.Record
+	for i := range 21 {
+		post, err := posting.Signer{Secret: numberedKey(i)}.Post(at, "storm")
+		if posts = append(posts, post); err != nil {
+			t.Fatal(err)
+		}
+	}
+	slices.SortFunc(posts, func(a, b *posting.Record) int { return b.ID.Compare(a.ID) })
+	honest, theirs := posts[:1], posts[1:]
+	read := wire.Read{Shard: shard.Word("storm").Shard, Filter: filter, High: shard.Top()}
+	candidates := slices.Concat(theirs, honest)
+	knownbug.Always(t, func() error {
+		return gapIn(t, read, honest[0], candidates, theirs, theirs, theirs, theirs, honest, honest, honest)
+	})
 }

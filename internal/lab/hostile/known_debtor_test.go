@@ -1,0 +1,69 @@
+package hostile
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// needALiar saves a post. Then two of a shard's replicas reach no other voter but a liar for a minute.
+// It returns two minutes after that.
+func (w *world) needALiar(s shard.Shard, tricks ...[]trick) (saved []string) {
+	w.rules.Period = time.Minute
+	near := w.from(s.Position())
+	w.corrupt(near[:1], tricks...)
+	w.start()
+	saved = w.publish(1)
+	heal := w.net.Cut(addresses(near[1:ring.Quorum]...), addresses(near[ring.Quorum:ring.Voters]...))
+	time.Sleep(time.Minute)
+	heal()
+	time.Sleep(2 * time.Minute)
+	return saved
+}
+
+// repeatReports gives each report a new digest, so that the next poll gets all of it again.
+func repeatReports() []trick {
+	return []trick{on(wire.PollMethod, func(c pollCall) (wire.Polled, error) {
+		polled, err := c.honest()
+		polled.Digest = uint32(c.random())
+		return polled, err
+	})}
+}
+
+func TestKnownBugOneReplicasFalseDebtOutlastsACut(t *testing.T) {
+	knownbug.InOneOf(t, 8, func(t *testing.T) (bug error) {
+		simulate(t, 20, func(w *world) {
+			saved := w.needALiar(wordShard(), oweStrangers())
+			found, partial := w.search(w.reader, word)
+			if !slices.Equal(found, saved) {
+				w.Errorf("found %d posts, not the one that was saved", len(found))
+			}
+			if partial {
+				bug = errors.New("an answer is flagged two minutes after the cut")
+			}
+		})
+		return bug
+	})
+}
+
+// The liar dates its doubt anew in every report, and a gate grants nothing in the period in which a doubt begins.
+func TestKnownBugOneReplicaKeepsAGateFromGrantingAfterACut(t *testing.T) {
+	knownbug.InOneOf(t, 8, func(t *testing.T) (bug error) {
+		simulate(t, 20, func(w *world) {
+			w.needALiar(shard.Author(w.writer.author(), shard.Claims), oweStrangers(), repeatReports())
+			post := must(w.writer.Publish(w.ctx, api.Draft{Text: word}))
+			time.Sleep(3 * w.rules.Period)
+			if must(w.writer.Receipt(w.ctx, post.ID)).State == api.Pending {
+				bug = errors.New("a post is pending five minutes after the cut")
+			}
+		})
+		return bug
+	})
+}
