@@ -130,7 +130,7 @@ to a record that it counts. *Wait* has lost its proof with that, which gives a l
 ## Gates
 
 **Problem.** The ledger showed that admission was half of a post's cost: every replica of every term looked up the signers, offers hid that wait, and each
-write carried four keys and four signatures. The aim was 70 kB and 270 packets. Two designs were built and measured, by the command in [performance](../docs/performance.md#what-a-post-costs).
+write carried four keys and four signatures. The aim was 70 kB and 270 packets. Two designs were built and measured, by the command in [performance](../docs/performance.md#without-faults).
 
 | | kB a post | Packets | Saved p50 / p95, ms | A modified client's posts that got in, of 24 at a rate of 4 |
 |---|--:|--:|--:|--:|
@@ -203,7 +203,7 @@ The mistake was to let one shard's word stand for others. A tombstone that lies 
 `saved` now means for a delete what it means for a post: every term has it. The recall still stops the post in all but such a cut, and then the delete finds the post and removes it.
 Recalls have a shard of their own, since other devices take a tombstone among the author's posts for a finished delete. For the same reason a tombstone whose post that shard lacks goes there last.
 
-With no promise resting on it, the post's extra round trip went. The median fell from 441 to 350 ms in the calm network of [the ledger](../docs/performance.md#what-a-post-costs), and in a storm of 600
+With no promise resting on it, the post's extra round trip went. The median fell from 441 to 350 ms in the calm network of [the ledger](../docs/performance.md#without-faults), and in a storm of 600
 peers from 521 to 424 ms. New posts and retries also became one path, since all that the new ones do early is to look up.
 
 That first version wrote to all shards at once. A device that was lost while its author's shard was out of reach then left a post that no other device could delete. So the terms still wait, but for less: for one

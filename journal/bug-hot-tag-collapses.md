@@ -56,7 +56,7 @@ One run each of seed 102, with each step added to those above. All but the third
 | Polls | 2.8%, rising | 2,811 of 2,812 timed posts saved by the audit. The other's lane had two silent hostile replicas. |
 | No fallback for second pages | 0.79%, steady | 1,959 saved within 2 s |
 
-With the whole time for the relays too, seed 103 flagged 0.83%. Those two seeds were tuned on, and [six new ones](../docs/performance.md#a-lasting-crowd) did worse: 1.1 to 15% flagged, with no silent gap.
+With the whole time for the relays too, seed 103 flagged 0.83%. Those two seeds were tuned on, and [six new ones](../docs/performance.md#long-lists-crowds-and-load) did worse: 1.1 to 15% flagged, with no silent gap.
 Three of five audits passed, and the others had 2 and 20 writes pending. On seeds 201 and 202 the flags of first pages still grew in the last ten seconds. [Two more loops](#the-flags-that-grew-late) were behind that.
 
 **Wrong guesses.** That the gaps took several lying contacts: the five hostile responders were only what the first false page claimed. That the polls alone would keep four lanes going: without more lanes they failed as before.
@@ -102,7 +102,7 @@ The last row also had the [rule of four voices](bug-three-relays-hide-posts.md),
 A log of its first twelve seconds showed two of sixteen lanes that saved nothing, and one of the four earlier lanes that still had six times a lane's usual rounds and saved half. Every flare now [begins with those four](bug-burst-makes-word-dear.md), so that change may have a part in it. Its end was not traced.
 On seeds 201 and 205 a tenth to a third of second pages fail. Most failed first pages are those of roots, and of members whose upkeep among the stalls leaves them nothing to ask with.
 A lane with three replicas away saves nothing until its set is re-formed.
-[Three later seeds](../docs/performance.md#a-lasting-crowd) flagged 0.47 to 1.5%. Seed 401 left 38 posts pending. All of its sleepers wake as the traffic ends, and 30 s later 352 peers had not recovered, among them three replicas of a lane that held posts up.
+[Three later seeds](../docs/performance.md#long-lists-crowds-and-load) flagged 0.47 to 1.5%. Seed 401 left 38 posts pending. All of its sleepers wake as the traffic ends, and 30 s later 352 peers had not recovered, among them three replicas of a lane that held posts up.
 With a later audit none was pending. No fix was tried for that.
 
 **Rejected on paper.** Counting long pages as a query of their own, so that only a crowd of them has a tree: each lone reader would then read all sixteen lanes.

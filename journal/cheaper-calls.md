@@ -66,7 +66,7 @@ A peer of that run makes ten calls and sends 25 packets a second.
 Outside cryptography no function has 3%. The time goes to the first touch of a map, a lock or a new object, since a peer's memory has left the cache by its next packet. So the cost follows the number of calls, at about
 230 µs each. Posts now make half as many as in the first release, but its census made about one a second where today's makes two.
 
-On 32 idle cores the whole storm then took [0.57 of the release's CPU](../docs/performance.md#the-cost-of-a-search-and-of-the-storm), and 0.92 of the old peer's under one lab. For that comparison 8babb87 was given
+On 32 idle cores the whole storm then took [0.57 of the release's CPU](earlier-figures.md#the-cost-of-a-search-and-of-the-storm), and 0.92 of the old peer's under one lab. For that comparison 8babb87 was given
 today's `simnet`, loader and huge pages.
 
 ### Not done

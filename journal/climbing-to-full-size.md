@@ -144,7 +144,13 @@ It took 20 minutes and 237 core-hours in its stages, or 333 as held. This day's 
 
 **Answers,** at 7fcb1182, with the storm on 2,000 peers in real time. Three machines were cut off for 25 s, two lost power for 8 s, and two were destroyed.
 No saved post was lost, and the slowest answer took 1.5 s. But **one range never saved again,** so nine writes were pending in the audit. Two of its replicas had re-formed the set, while the others went on with the voters' leave.
-With four cores each, the machines were also late during the faults.
+With four cores each, the machines were also late during the faults. The lab counts a real cut's datagrams as lost, so it calls any such run starved.
+
+**Again,** at f43f7a9a with the same seed, on machines of 8 cores. We had not timed them first, and two lost half of their processor time to their hosts, which was in effect a fourth fault.
+It was much worse: 252 answers took over 2 s, and 417 writes stayed pending. At least 59 ranges saved nothing until the end. One had all five replicas up and re-formed for three minutes.
+So the mended rule does not cover every case, and this run cannot say whether it is better or worse than the old one.
+
+The runs showed one and two silent gaps, all in searches for people with honest responders. The seed's traffic has both people renamed earlier by a machine that was destroyed with its record, so the answers were probably right.
 
 ## Every size with one commit
 
@@ -152,3 +158,26 @@ Since the last run of 400,000, lanes [fold without the few that do not answer](f
 
 **Questions.** With seed 9006 again, does the audit pass, and are the spells gone? No smaller network showed the audit's failure until a dead lane was planted in it, so only this run can tell whether that was the cause.
 How much do waits and bytes grow from 2,000 peers to 20,000, 100,000 and 400,000 with the same code? Does the range that the real faults stopped now save again?
+
+**Answers,** at f43f7a9a. [The manual](../docs/performance.md#the-storm) has the figures. 2,000, 20,000 and 100,000 peers kept the promises. **400,000 failed, by four writes.** It took 239 core-hours in its stages.
+
+| Seed 9006 | Searches, ms | Flagged | Lacking a post | Saved, p50 / p95 / p99, s | In the audit: lacking, pending |
+|---|--:|--:|--:|--:|--:|
+| 51235a6d | 147 / 813 | 0.92% | 0.50% | 0.78 / 4.2 / 13 | 59, 0 |
+| f43f7a9a | 145 / 578 | 0.40% | 0.09% | 0.79 / 4.8 / 17 | 0, 4 |
+
+- The audit's searches were all complete, and the spells are gone: first pages of the commonest words lacked a post 7 times, from 3,854.
+- Their price shows where several words are all in over 10% of posts: 8.5% of those were flagged, from 3.9%, and their median rose from 344 to 501 ms. Posts were a little slower too, and we did not trace why.
+- All four pending posts waited for "the", three of them at one set that is not its home, and so a lane. Two of its replicas were replaced at 39 and 45 s, and the newcomers took until 67 and 73 s to write.
+  The slowest saved posts, up to 89 s, also waited for that word. Our reading is that the lane's backlog drained slowly, since writers pause for up to 20 s at swamped replicas. The first run's last posts were saved seconds before its audit, so it had no margin either.
+- Nine answers had a silent gap. The five that the report kept each had three hostile replicas.
+
+**Why the p99 stays far from 300 ms.** Of the searches over 400 ms:
+
+| Searches | Count | Why |
+|---|--:|---|
+| Several words, or the tag and one, all in over 0.5% of posts | 22,000 | They read lanes, which takes a second round of lookups. Their medians are about 300 ms. |
+| People | 7,000 | Common names' lists have split, and their holders are busy. Reading the last word's list on a tie gained little: the p99 went from 1,156 to 1,091 ms. |
+| The hot tag | 4,500 | Relays near its home are short of upload. |
+
+The first row alone is over 1% of all searches, so no hedge can meet the target. Words need fewer lanes, or a way to reach them in one round trip.

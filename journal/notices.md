@@ -18,7 +18,7 @@ At 1,500 posts a second that takes 0.2 s in the small network and 2.7 s in the l
 The loads differ from row to row. The last is the collapse: from its second second on, over four posts in five were still pending when their callers stopped waiting, to the end of the run.
 A first try, 1,500 peers with naps and 2,500 searches a second, also collapsed on bd3a942, but it overloaded every peer. So did 1,000 peers with naps and a hashtag's 1,500 posts a second, with and without notices.
 All three were stopped for lack of memory. On 400 peers at the same load a peer, with notices, posts were still pending when the audit came 8 s later.
-A plain word has a third fewer shards a post, and [that run with naps](../docs/performance.md#one-term-at-its-full-size-rate) keeps the promises.
+A plain word has a third fewer shards a post, and [that run with naps](earlier-figures.md#one-term-at-its-full-size-rate) keeps the promises.
 
 ## The roofline
 

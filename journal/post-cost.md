@@ -3,7 +3,7 @@
 **Problem.** After [gates](admission.md#gates) a post cost 88 kB and 299 packets, against aims of 70 and 270. It was saved in 441 ms, against 400, and one of 140 Chinese characters in 3 s or more, against 2.
 Its pass also rested on cryptography of our own making.
 
-Figures are in virtual time, one run each. *Calm* is the command of [the ledger](../docs/performance.md#what-a-post-costs), seed 1. *Naps* is
+Figures are in virtual time, one run each. *Calm* is the command of [the ledger](../docs/performance.md#without-faults), seed 1. *Naps* is
 `calm --peers 600 --load 2 --for 50s` with `cold=on`, `data=5`, `sleepers=15%`, `stalls=5%` and `warmup=30s`. Differences under 5 ms or 0.5 kB are noise.
 
 ## Plain signatures

@@ -1,7 +1,7 @@
 # What broke at each size
 
 **Problem.** The design is for 400,000 peers, and small networks hide its failures. Every run here is cold, on 8-core virtual machines.
-[Performance](../docs/performance.md#100000-and-400000-peers) has the commands and figures of the latest, and [another page](lab-scale.md) tells how the lab came to hold them.
+[Performance](../docs/performance.md#the-storm) has the commands and figures of the latest, and [another page](lab-scale.md) tells how the lab came to hold them.
 
 ## 400,000 and 100,000 peers, worst first
 
