@@ -76,7 +76,7 @@ func (k *handoverKeeper) count(home shard.Shard) error {
 		})
 	})
 	var young bool
-	if k.heat.with(home.Home, func(w *handover.Heat) { young = w.IsYoung(now) }); young {
+	if k.heat.withAny(home.Home, func(w *handover.Heat) { young = w.IsYoung(now) }); young {
 		return errStillHot
 	}
 	// One lane of those in use mostly shows that the term is hot.

@@ -65,6 +65,9 @@ func newFold(lanes shard.Handover, asked, closed uint64, now time.Time) *fold {
 
 // note takes the order from which a lane has been copied for good, or else how soon it settles, if it is closed.
 func (f *fold) note(lane uint8, from uint64, settlesIn time.Duration) {
+	if _, awaited := f.uncopied[lane]; !awaited {
+		return // the fold that asked has been displaced, and this one knows only of closures
+	}
 	if from != 0 {
 		delete(f.uncopied, lane)
 		f.copied = max(f.copied, from)
@@ -125,7 +128,7 @@ func (f folds) each(s shard.Shard, among []shard.Handover, do func(shard.Handove
 	if !slices.ContainsFunc(among, hasLanes) {
 		return
 	}
-	f.with(s.Home, func(h *homeFolds) {
+	f.withAny(s.Home, func(h *homeFolds) {
 		for _, lanes := range among {
 			if one := h.of[lanes]; one != nil {
 				do(lanes, one)
