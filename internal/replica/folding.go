@@ -223,45 +223,38 @@ func (k *handoverKeeper) copyTail(lane shard.Shard, asked uint64) []quorum.Answe
 	})
 }
 
-// copyFrom stores at the home those of a replica's records that it lacks.
+// copyFrom stores at the home those of a replica's records that it lacks. Only a whole record shows that a tombstone
+// here is its own, so a deleted post is fetched too.
 func (k *handoverKeeper) copyFrom(ctx context.Context, from quorum.Target, fold wire.Fold, refs wire.Refs) error {
-	for lacked := len(refs) + 1; ; lacked = len(fold.Wanted) {
-		if fold.Wanted = k.lackedOf(fold.Shard, refs); len(fold.Wanted) == 0 {
-			return nil
-		} else if len(fold.Wanted) >= lacked {
-			return errWithheld
-		}
+	for fold.Wanted = k.lackedOf(fold.Shard, refs); len(fold.Wanted) > 0; {
 		answer, err := quorum.Call(k.r.Client, wire.FoldMethod, fold)(ctx, from)
-		if err != nil {
-			return err
+		if err != nil || len(answer.Body.Records) == 0 {
+			return cmp.Or(err, errWithheld)
 		}
-		wanted := func(raw []byte) bool {
+		unsent := slices.Clone(fold.Wanted)
+		for _, raw := range answer.Body.Records {
 			record, err := posting.Parse(raw)
-			return err == nil && fold.Shard.Holds(record.ID) && slices.Contains(fold.Wanted, wire.RefOf(record.ID, record.Sum))
-		}
-		if slices.ContainsFunc(answer.Body.Records, func(raw []byte) bool { return !wanted(raw) }) {
-			return shard.ErrMisplaced
+			if err != nil || !fold.Shard.Holds(record.ID) || !slices.Contains(unsent, wire.RefOf(record.ID, record.Sum)) {
+				return shard.ErrMisplaced
+			}
+			unsent = slices.DeleteFunc(unsent, func(ref wire.Ref) bool { return ref == wire.RefOf(record.ID, record.Sum) })
 		}
 		if err := k.keepRecords(shard.Shard{Home: fold.Shard.Home}, answer.Body.Records); err != nil {
 			return err
 		}
+		fold.Wanted = k.lackedOf(fold.Shard, unsent)
 	}
+	return nil
 }
 
-// lackedOf returns those of a lane's records that its home has neither as they are nor deleted.
+// lackedOf returns those of a lane's records that its home does not have.
 func (k *handoverKeeper) lackedOf(lane shard.Shard, refs wire.Refs) (lacked wire.Refs) {
-	lacked = refs
-	_ = k.r.Store.View(func(tx store.Reader) error { // a store that has failed lacks them all
-		lacked = slices.DeleteFunc(slices.Clone(refs), func(ref wire.Ref) (held bool) {
-			low, high := posting.FirstAt(ref.Order()), posting.LastAt(ref.Order())
-			ascend(tx, lane.Home, low, high, func(id posting.ID, v shard.Value) bool {
-				// A post's ID ends with the start of its sum, and its tombstone has that ID too.
-				held = len(v.Record()) > 0 && (wire.RefTo(id, v.Record()) == ref || wire.RefToPost(id) == ref)
-				return !held
-			})
-			return held
-		})
-		return nil
-	})
+	lacks, err := store.Read(k.r.Store, func(tx store.Reader) []uint16 { return lacking(tx, lane.Home, refs) })
+	if err != nil {
+		return refs
+	}
+	for _, i := range lacks {
+		lacked = append(lacked, refs[i])
+	}
 	return lacked
 }

@@ -1,0 +1,51 @@
+package hostile
+
+import (
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+func (w *world) signerOf(d *device) posting.Signer {
+	return posting.Signer{Network: w.rules.ID(), Secret: d.Key}
+}
+
+// mimicOf returns a stranger's tombstone for a post of its own that would have a record's time and sum.
+func (w *world) mimicOf(record *posting.Record) *posting.Record {
+	id, tag := record.ID, w.reader.author().Tag()
+	copy(id[8+copy(id[8:], tag[:]):], record.Sum[:])
+	return must(w.signerOf(w.reader).Tombstone(id))
+}
+
+func TestAStrangersTombstonesKeepNothingOutOfAFold(t *testing.T) {
+	for name, deleted := range map[string]bool{"a post": false, "a tombstone": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 20, func(w *world) {
+				lanes := shard.Handover{Range: sleepInto(30 * time.Second), LaneBits: 2}
+				saved := w.plantLanes(time.Now().Add(-time.Second), []spell{{2, 10, 20 * time.Millisecond}})
+				record := must(w.signerOf(w.writer).Post(time.Now(), word))
+				lane, holders := wordShard().Child(lanes, record.ID.Order()), w.holdersOf(wordShard())
+				if deleted {
+					w.plant(holders, shard.Entry{Shard: wordShard(), Record: record})
+					record = must(w.signerOf(w.writer).Tombstone(record.ID))
+				} else {
+					saved = append([]string{record.ID.String()}, saved...)
+				}
+				w.plant(w.holdersOf(lane), shard.Entry{Shard: lane, Record: record})
+				w.plant(holders, shard.Entry{Shard: wordShard(), Record: w.mimicOf(record)})
+				// A stranger would write them again as fast as the home drains them.
+				w.corrupt(w.members, []trick{on(wire.MoveMethod, func(drainCall) (none wire.Reply[wire.Moved], _ error) {
+					return none, transport.ErrBusy
+				})})
+				time.Sleep(time.Hour) // so that no contact names the lanes
+				w.start()
+				time.Sleep(foldedIn)
+				w.expect(saved)
+			})
+		})
+	}
+}
