@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -86,7 +87,6 @@ func (w *world) delete(id string) {
 // The contacts name only one of two rival hand-overs, as if they had slept through the other's notice.
 func TestADeleteReachesLanesThatNoContactNames(t *testing.T) {
 	simulate(t, 16, func(w *world) {
-		w.lanesStayOpen = true
 		var named atomic.Pointer[shard.Handover]
 		w.corrupt(w.members, []trick{on(overlay.LookupMethod, func(c lookupCall) (overlay.LookupReply, error) {
 			reply, err := c.honest()
@@ -107,7 +107,8 @@ func TestADeleteReachesLanesThatNoContactNames(t *testing.T) {
 		time.Sleep(due)
 		lane := wordShard().Child(few, id.Order())
 		for _, d := range w.replicas(lane) {
-			if held := w.entries(d, lane); len(held) != 1 || held[0].Record.Kind != posting.Tombstone {
+			held := slices.DeleteFunc(w.entries(d, lane), func(e shard.Entry) bool { return e.Handover.IsClosure() })
+			if len(held) != 1 || held[0].Record.Kind != posting.Tombstone {
 				w.Fatalf("the post's lane holds %d records, and not just its tombstone", len(held))
 			}
 		}
