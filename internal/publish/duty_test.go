@@ -6,12 +6,15 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
+	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 func TestADutyThatWaitsOnDiskIsExcusedToo(t *testing.T) {
 	p := &Publisher{Config: Config{Store: simdisk.NewDisk().Open()}}
+	p.Verifier = &posting.Verifier{Signature: network.Verify}
 	author := posting.Signer{Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
 	post, err := author.Post(time.Unix(1000, 0), "tide")
 	if err != nil {
@@ -25,7 +28,9 @@ func TestADutyThatWaitsOnDiskIsExcusedToo(t *testing.T) {
 		t.Fatal(err)
 	}
 	for excused, winner := range []posting.Sum{{}, tombstone.Sum} {
-		if p.Excuse(post.ID, winner, post.Sum); p.Store.Count(store.Outbox) != 1-excused {
+		cleared := wire.Cleared{Winner: winner, Losers: []posting.Sum{post.Sum}, ID: post.ID}
+		cleared.Signature = ed25519.Sign(author.Secret, cleared.Message(author.Network))
+		if p.Excuse(&cleared); p.Store.Count(store.Outbox) != 1-excused {
 			t.Fatalf("%d duties are left after word of %x", p.Store.Count(store.Outbox), winner)
 		}
 	}

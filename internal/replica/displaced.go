@@ -24,14 +24,11 @@ type duty struct {
 type displacements struct {
 	// owed holds the displaced versions whose shards the courier has been told to clear, and whether the duty is foremost.
 	owed *lru.Cache[posting.Sum, bool]
-	// writers holds, by the sum of a tombstone or profile, who brought it to its author's shard.
-	writers *lru.Cache[posting.Sum, writer]
 }
 
 func newDisplacements() displacements {
 	owed, _ := lru.New[posting.Sum, bool](1024) // fails only for a size below 1
-	writers, _ := lru.New[posting.Sum, writer](64)
-	return displacements{owed, writers}
+	return displacements{owed}
 }
 
 // noteDisplaced gives that duty to every holder of an author's shard at which two versions meet, in case the author's
@@ -72,23 +69,7 @@ func (r *Replica) serveOwes(_ context.Context, _ peerid.Peer, request wire.Reque
 	return reply(role, request.Named, role.Writes, cleared), r.checkStore()
 }
 
-// writer is the peer that brought a record to its author's shard, and so is on its way to the others.
-type writer struct {
-	peer   peerid.ID
-	record posting.ID
-}
-
-func (r *Replica) noteWriter(from peerid.ID, e shard.Entry) {
-	if e.Record.Kind != posting.Post && e.IsAtAuthor() {
-		r.displaced.writers.ContainsOrAdd(e.Record.Sum, writer{from, e.Record.ID})
-	}
-}
-
-func (r *Replica) serveCleared(_ context.Context, from peerid.Peer, cleared wire.Cleared) (struct{}, error) {
-	if w, ok := r.displaced.writers.Peek(cleared.Winner); ok && w.peer == from.ID {
-		for _, loser := range cleared.Losers[:min(len(cleared.Losers), wire.MaxOthers)] {
-			r.Courier.Excuse(w.record, cleared.Winner, loser)
-		}
-	}
+func (r *Replica) serveCleared(_ context.Context, _ peerid.Peer, cleared wire.Cleared) (struct{}, error) {
+	r.Courier.Excuse(&cleared)
 	return struct{}{}, nil
 }
