@@ -57,10 +57,3 @@ func (v *Verifier) Open(raw []byte) (*Record, error) {
 	}
 	return r, v.Verify(r)
 }
-
-// Rivals reports whether raw proves that the author of a claim claimed its slot for another record too.
-func (v *Verifier) Rivals(claim *Record, raw []byte) bool {
-	other, err := Parse(raw)
-	return err == nil && other.Kind == Claim && other.Author == claim.Author &&
-		other.ID.Slot() == claim.ID.Slot() && other.ID != claim.ID && v.Verify(other) == nil
-}

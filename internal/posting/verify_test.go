@@ -95,24 +95,3 @@ func TestOnlyTheAuthorCanDelete(t *testing.T) {
 		t.Errorf("a tombstone for another's post: %v", err)
 	}
 }
-
-func TestOnlyASecondClaimOnTheSlotIsARival(t *testing.T) {
-	slot := Slot{Period: 5, Number: 2}
-	claim, rival := must(alice.Claim(slot, Sum{1})), must(alice.Claim(slot, Sum{2}))
-	if !verifierAt(noon).Rivals(claim, rival.Raw) {
-		t.Error("a rival is not recognised")
-	}
-	for name, raw := range map[string][]byte{
-		"the claim itself": claim.Raw,
-		"another slot":     must(alice.Claim(Slot{Period: 5, Number: 3}, Sum{2})).Raw,
-		"another period":   must(alice.Claim(Slot{Period: 6, Number: 2}, Sum{2})).Raw,
-		"another author":   must(bob.Claim(slot, Sum{2})).Raw,
-		"no signature":     rival.Unsigned(),
-		"a post":           samples()[0].Raw,
-		"nothing":          nil,
-	} {
-		if verifierAt(noon).Rivals(claim, raw) {
-			t.Errorf("%s passes for a rival", name)
-		}
-	}
-}

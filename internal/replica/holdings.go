@@ -98,6 +98,9 @@ func against(stored shard.Value, e *shard.Entry) (wins bool, rival *posting.Reco
 	if rival, err = posting.Parse(stored.Record()); err != nil {
 		return false, nil, err
 	}
+	if rival.Kind == posting.Claim && rival.Author != e.Record.Author {
+		return false, nil, nil // it would free the rival's slot. Copies differ until both lapse.
+	}
 	return e.Record.Supersedes(rival), rival, nil
 }
 

@@ -107,11 +107,10 @@ func (g *gate) hasLapsedUnused(slot authorsSlot, role Role) bool {
 	}
 	claimed := false
 	err := g.r.Store.View(func(tx store.Reader) error {
-		at, first := shard.Author(slot.author, shard.Claims).Home, posting.SlotID(slot.Slot, posting.Sum{})
-		ascend(tx, at, first, posting.LastAt(slot.Period), func(id posting.ID, _ shard.Value) bool {
+		for id := range claimsFrom(tx, slot.author, slot.Slot) {
 			claimed = id.Slot() == slot.Slot
-			return false
-		})
+			break
+		}
 		return nil
 	})
 	return err == nil && !claimed && !g.periodOver(slot.Period) // or its claims may have been dropped

@@ -3,6 +3,7 @@ package wire
 import (
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
 )
 
 // AdmissionFor returns the empty admission whose message a verdict's signature covers, or nil.
@@ -34,7 +35,7 @@ func (r *Ruling) Proven(v *posting.Verifier, from peerid.ID, asked *Admit, recor
 		former, err := v.Open(r.Other)
 		return err == nil && former.ID == record.ID && former.Author == record.Author && record.Supersedes(former)
 	case Taken, Full, Wait:
-		return claim != nil && v.Rivals(claim, r.Other)
+		return claim != nil && shard.Rivals(v, claim, r.Other)
 	case Held:
 		held, err := v.Open(r.Other)
 		return err == nil && held.Sum == record.Sum && record.Kind == posting.Post && !asked.Anew
