@@ -56,7 +56,7 @@ func (r *Replica) closedFrom(s shard.Shard) (from uint64) {
 		return from
 	}
 	_ = r.Store.View(func(tx store.Reader) error { // a store that has failed acknowledges nothing
-		ascend(tx, s.Position(), shard.Top().Next(), posting.LastAt(math.MaxUint64), func(id posting.ID, _ shard.Value) bool {
+		descendShard(tx, s, shard.Top().Next(), posting.LastAt(math.MaxUint64), func(id posting.ID, _ shard.Value) bool {
 			if h, _ := shard.HandoverOf(id); h.IsClosure() {
 				from = min(from, h.Range.Start)
 			}
@@ -93,7 +93,7 @@ func (k *handoverKeeper) serveFold(
 		return wire.Reply[wire.Tail]{}, shard.ErrMisplaced
 	}
 	role := k.r.RoleAt(lane.Position())
-	if !role.Current || role.Partial {
+	if !role.Current || role.Partial || k.isRobbed(lane) {
 		return reply(role, request.Named, false, wire.Tail{}), nil
 	}
 	if fold.From == 0 {
@@ -117,7 +117,7 @@ func (k *handoverKeeper) serveFold(
 func (k *handoverKeeper) turnsOf(lane shard.Shard) (turns []wire.Turn, _ error) {
 	n := 0
 	err := k.r.Store.View(func(tx store.Reader) error {
-		descend(tx, lane.Position(), posting.ID{}, shard.Top(), func(id posting.ID, _ shard.Value) bool {
+		descendShard(tx, lane, posting.ID{}, shard.Top(), func(id posting.ID, _ shard.Value) bool {
 			if start := shard.TurnStart(id.Order()); len(turns) == 0 || turns[len(turns)-1].Start != start {
 				turns = append(turns, wire.Turn{Start: start})
 			}
@@ -142,11 +142,11 @@ func (k *handoverKeeper) tailOf(lane shard.Shard, wanted wire.Refs) (tail wire.T
 		tail.SettlesInMS = uint16(max(closureSettles-time.Since(c.closedAt), 0).Milliseconds())
 	})
 	err := k.r.Store.View(func(tx store.Reader) error {
-		for _, h := range handovers(tx, lane.Position(), tail.From, lane.Range.Last()) {
+		for _, h := range ownHandovers(tx, lane, tail.From, lane.Range.Last()) {
 			tail.From = max(tail.From, h.Range.Last()+1)
 		}
 		size := 0
-		descend(tx, lane.Position(), posting.FirstAt(tail.From), shard.Top(), func(id posting.ID, v shard.Value) bool {
+		descendShard(tx, lane, posting.FirstAt(tail.From), shard.Top(), func(id posting.ID, v shard.Value) bool {
 			if len(tail.Refs) == wire.MaxTail {
 				tail.From = id.Order() + 1
 				return false

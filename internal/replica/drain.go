@@ -89,6 +89,9 @@ func (k *handoverKeeper) dropMoved(s shard.Shard, moved []reconcile.Item) {
 
 // handedOver returns the newest of a shard's records up to some ID that hand-overs cover. Those come latest end first.
 func (k *handoverKeeper) handedOver(s shard.Shard, by []shard.Handover, high posting.ID, most int) []*posting.Record {
+	if len(by) == 0 || !k.ownsPosition(s) {
+		return nil
+	}
 	var records []*posting.Record
 	closed := k.folds.closedAmong(s, by)
 	_ = k.r.Store.View(func(tx store.Reader) error { // a store that has failed has nothing to move
@@ -98,7 +101,7 @@ func (k *handoverKeeper) handedOver(s shard.Shard, by []shard.Handover, high pos
 				continue
 			}
 			last = slices.MinFunc([]posting.ID{last, high}, posting.ID.Compare)
-			descend(tx, s.Position(), first, last, func(id posting.ID, v shard.Value) bool {
+			descendShard(tx, s, first, last, func(id posting.ID, v shard.Value) bool {
 				if closed.Keeps(by, id.Order()) {
 					return true
 				}

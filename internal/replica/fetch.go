@@ -44,11 +44,7 @@ func (r *Replica) take(from peerid.Peer, fetched *wire.Fetched, copied bool) (la
 			}
 			return last, 0, err
 		}
-		if wanted && copied {
-			_, drained := r.handovers.drainedThrough(last)
-			wanted = !drained
-		}
-		if wanted {
+		if wanted && (!copied || !r.handovers.isDrained(&e)) {
 			entries = append(entries, e)
 		}
 	}

@@ -19,10 +19,12 @@ type handoverKeeper struct {
 	r      *Replica
 	limits shard.Limits
 
-	flaring, tending, draining, folding *agenda
-	folds                               folds
-	closings                            closings
-	moved                               movedRecords
+	flaring, tending, draining, folding, undoing *agenda
+
+	folds    folds
+	closings closings
+	moved    movedRecords
+	sites    *memo[ring.Position, site]
 	// heat follows the rate of new posts of the homes that were last written to.
 	heat *memo[ring.Position, handover.Heat]
 	// dropping is held while moved records are dropped, and while a fold comes to count on some.
@@ -45,7 +47,7 @@ func newHandoverKeeper(r *Replica) *handoverKeeper {
 	links, _ := lru.New[[2]shard.Shard, struct{}](256) // fails only for a size below 1
 	limits := shard.LimitsOf(r.Rules.SmallShards)
 	return &handoverKeeper{
-		r: r, limits: limits, closings: newClosings(),
+		r: r, limits: limits, closings: newClosings(), sites: newSites(), undoing: newAgenda(),
 		heat:    newMemo[ring.Position](maxWarmHomes, func() *handover.Heat { return &handover.Heat{Limits: limits} }),
 		flaring: newAgenda(), tending: newAgenda(), draining: newAgenda(), folding: newAgenda(), links: links,
 		folds: newFolds(), dropping: make(chan struct{}, 1), uploading: make(chan struct{}, 1),
@@ -62,6 +64,7 @@ func (k *handoverKeeper) start() {
 	k.r.workers.Go(func() { k.flaring.run(k.r.ctx, k.flare) })
 	k.r.workers.Go(func() { k.tending.run(k.r.ctx, k.tend) })
 	k.r.workers.Go(func() { k.draining.run(k.r.ctx, k.drain) })
+	k.r.workers.Go(func() { k.undoing.run(k.r.ctx, k.undoFalseHandovers) })
 	k.r.workers.Go(k.inquireAsNeeded)
 }
 

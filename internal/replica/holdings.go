@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/reconcile"
@@ -105,6 +106,7 @@ func against(stored shard.Value, e *shard.Entry) (wins bool, rival *posting.Reco
 }
 
 func (r *Replica) noteKept(e *shard.Entry, bulk bool) {
+	r.handovers.noteAtSite(e)
 	switch {
 	case e.Record == nil:
 		r.handovers.noteHeld(e.Shard, e.Handover)
@@ -157,6 +159,21 @@ func descend(tx store.Reader, at ring.Position, low, high posting.ID, f func(pos
 	tx.Descend(store.Postings, from[:], to[:], func(k, v []byte) bool { return f(posting.ID(k[8:]), v) })
 }
 
+// descendShard is descend for the records of one shard, without any others that lie at its position.
+func descendShard(tx store.Reader, s shard.Shard, low, high posting.ID, f func(posting.ID, shard.Value) bool) {
+	at := s.Position()
+	descend(tx, at, low, high, func(id posting.ID, v shard.Value) bool { return !s.Has(at, v) || f(id, v) })
+}
+
+// ownHandovers is handovers without those of other shards at the same position.
+func ownHandovers(tx store.Reader, s shard.Shard, first, last uint64) []shard.Handover {
+	at := s.Position()
+	return slices.DeleteFunc(handovers(tx, at, first, last), func(h shard.Handover) bool {
+		key := shard.KeyAt(at, shard.HandoverID(h))
+		return shard.Value(tx.Get(store.Postings, key[:])).Shard(at) != s
+	})
+}
+
 // handovers returns those at a position that overlap the orders first..last, latest end first. It leaves out closures.
 func handovers(tx store.Reader, at ring.Position, first, last uint64) (found []shard.Handover) {
 	low := shard.HandoverID(shard.Handover{Range: shard.RangeAt(first, 64)})
@@ -176,7 +193,7 @@ func (r *Replica) handoversAt(s shard.Shard, order uint64) []shard.Handover {
 }
 
 func (r *Replica) handoversBetween(s shard.Shard, first, last uint64) []shard.Handover {
-	return store.Peek(r.Store, func(tx store.Reader) []shard.Handover { return handovers(tx, s.Position(), first, last) })
+	return store.Peek(r.Store, func(tx store.Reader) []shard.Handover { return ownHandovers(tx, s, first, last) })
 }
 
 // storedSet is the store as the reconcile package sees it.

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -32,8 +32,7 @@ func (k *handoverKeeper) confirm(ctx context.Context, parent, child shard.Shard,
 	if !parent.Valid() || !parent.Allows(h) || !slices.Contains(parent.Children(h), child) {
 		return false
 	}
-	from, to := shard.KeyAt(parent.Position(), posting.ID{}), shard.KeyAt(child.Position(), posting.ID{})
-	_, err, _ := k.confirming.Do(string(from[:8])+string(to[:8]), func() (any, error) {
+	_, err, _ := k.confirming.Do(fmt.Sprint(link), func() (any, error) {
 		if h.LaneBits > 0 {
 			if borneOut, denied := k.noticed(ctx, parent, h); borneOut {
 				return k.links.Add(link, struct{}{}), nil

@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/async"
@@ -92,6 +91,5 @@ func (p *leftoverPass) read() (leftovers []shard.Entry, more bool) {
 }
 
 func isLeftover(e *shard.Entry) bool {
-	return e.Record != nil && !e.Record.IsRemoval() &&
-		!slices.ContainsFunc(shard.TermsOf(e.Record), func(t shard.Term) bool { return t.Shard.Home == e.Shard.Home })
+	return e.Record != nil && !e.Record.IsRemoval() && !e.IsAtOwnTerm()
 }

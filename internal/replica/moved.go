@@ -112,21 +112,36 @@ func (s summarised) Ascend(from, to reconcile.Key, f func(reconcile.Item) bool) 
 //
 // A peer that comes back with an old copy has a whole range of records that we have moved and forgotten. Fetched again,
 // they would go round the holders faster than those drain them. With a whole lease we have had every saved one,
-// and later ones come by the partners' logs.
+// and later ones come by the partners' logs. No range of lanes is passed by: once folded, the home answers for it.
 func (k *handoverKeeper) drainedThrough(key shard.Key) (last shard.Key, drained bool) {
+	parent, last, drained := k.drainedBy(key)
+	return last, drained && k.ownsPosition(parent)
+}
+
+// isDrained is drainedThrough for a verified entry, which may itself show that an emptied home is a true one.
+func (k *handoverKeeper) isDrained(e *shard.Entry) bool {
+	parent, _, drained := k.drainedBy(e.Key())
+	if drained && showsHome(e) {
+		k.sites.with(e.Shard.Home, func(one *site) { one.isHome = true })
+	}
+	return drained && parent == e.Shard && k.ownsPosition(parent)
+}
+
+func (k *handoverKeeper) drainedBy(key shard.Key) (parent shard.Shard, last shard.Key, drained bool) {
 	at, id := shard.SplitKey(key[:])
 	if role := k.r.RoleAt(at); !role.Current || role.Partial || id.Compare(shard.Top()) > 0 {
-		return key, false
+		return parent, key, false
 	}
 	_ = k.r.Store.View(func(tx store.Reader) error { // a store that has failed keeps no copy either
 		descend(tx, at, shard.Top().Next(), posting.LastAt(math.MaxUint64), func(named posting.ID, v shard.Value) bool {
 			h, _ := shard.HandoverOf(named)
-			low, high := v.Shard(at).Between(h.Range.Start, h.Range.Last())
+			parent = v.Shard(at)
+			low, high := parent.Between(h.Range.Start, h.Range.Last())
 			last = shard.KeyAt(at, slices.MinFunc([]posting.ID{high, shard.Top()}, posting.ID.Compare))
-			drained = low.Compare(id) <= 0 && id.Compare(high) <= 0
+			drained = h.LaneBits == 0 && low.Compare(id) <= 0 && id.Compare(high) <= 0
 			return !drained && id.Compare(high) <= 0
 		})
 		return nil
 	})
-	return last, drained
+	return parent, last, drained
 }

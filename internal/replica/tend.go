@@ -11,22 +11,23 @@ import (
 	"github.com/murmur-search/murmur/internal/store"
 )
 
-// contentsOf lists no records of a shard whose summary shows that it has room.
+// contentsOf lists no records of a shard whose summary shows that it has room, or that may not split.
 func (k *handoverKeeper) contentsOf(s shard.Shard) (handover.Contents, error) {
 	at := s.Position()
 	c := handover.Contents{Shard: s, Capacity: k.limits.CapacityOf(s), Handovers: k.handoversOf(s)}
 	held, err := k.r.index.Summary(shard.KeyAt(at, posting.ID{}), shard.KeyAt(at, shard.Top()))
-	if err != nil || int(held.Count) <= c.Capacity {
+	if err != nil || int(held.Count) <= c.Capacity || !k.ownsPosition(s) {
 		return c, err
 	}
 	c.Orders = make([]uint64, 0, held.Count)
 	err = k.r.Store.View(func(tx store.Reader) error {
-		ascend(tx, at, posting.ID{}, shard.Top(), func(id posting.ID, _ shard.Value) bool {
+		descendShard(tx, s, posting.ID{}, shard.Top(), func(id posting.ID, _ shard.Value) bool {
 			c.Orders = append(c.Orders, s.OrderOf(id))
 			return true
 		})
 		return nil
 	})
+	slices.Reverse(c.Orders)
 	return c, err
 }
 
