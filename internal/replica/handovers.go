@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -39,8 +40,11 @@ type handoverKeeper struct {
 	confirming singleflight.Group
 	// inquiring says that there are offers to ask about.
 	inquiring async.Signal
-	// offers is guarded by Replica.mu.
-	offers *handover.Book
+	// Replica.mu guards offers, and the number of their disputes that are being settled.
+	offers   *handover.Book
+	settling int
+	// anyDisputed spares reads that lock.
+	anyDisputed atomic.Bool
 }
 
 func newHandoverKeeper(r *Replica) *handoverKeeper {

@@ -24,6 +24,7 @@ func (k *handoverKeeper) offered(e *shard.Entry, from peerid.ID, in *stretch) (b
 		return false, nil
 	}
 	proven, err := k.offers.Offer(*e, from, k.viewOf(in), k.r.Clock.Elapsed())
+	k.anyDisputed.Store(k.offers.AnyDisputed())
 	if k.inquiring.Raise(); proven != nil {
 		*e = *proven
 	}
@@ -97,6 +98,7 @@ func (k *handoverKeeper) questions() []*wire.Endorse {
 	if k.offers.Tidy(heeds, now) {
 		k.inquiring.Raise()
 	}
+	k.settleDisputes()
 	return k.offers.Questions(now)
 }
 
@@ -108,6 +110,7 @@ func (k *handoverKeeper) inquire(q *wire.Endorse) error {
 	answers := k.gather(k.holdersOf(in), *q, callTimeout)
 	k.r.mu.Lock()
 	proven := k.offers.Hear(q, answers, k.viewOf(in), k.r.Clock.Elapsed())
+	k.anyDisputed.Store(k.offers.AnyDisputed())
 	k.r.mu.Unlock()
 	defer k.r.wake.Raise()
 	return k.r.keep(proven, false)

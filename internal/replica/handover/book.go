@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -29,6 +31,10 @@ type Book struct {
 	// A hostile partner can leave thousands in all, so a renewal looks only at those that are not passed over.
 	all, open map[name]*offer
 	offered   map[peerid.ID]int
+
+	disputes  map[shard.Shard]map[shard.Handover]*offer
+	credits   *simplelru.LRU[peerid.ID, *credit]
+	restUntil time.Duration
 }
 
 // name tells offers apart. A key in the store would not, since a liar can call any shard's position a home.
@@ -39,7 +45,11 @@ type name struct {
 
 // NewBook returns an empty Book.
 func NewBook() *Book {
-	return &Book{all: map[name]*offer{}, open: map[name]*offer{}, offered: map[peerid.ID]int{}}
+	credits, _ := simplelru.NewLRU[peerid.ID, *credit](maxCredits, nil) // fails only for a size below 1
+	return &Book{
+		all: map[name]*offer{}, open: map[name]*offer{}, offered: map[peerid.ID]int{},
+		disputes: map[shard.Shard]map[shard.Handover]*offer{}, credits: credits,
+	}
 }
 
 // Offer notes that a partner has a hand-over, and returns it if it is now to be copied.
@@ -61,6 +71,7 @@ func (b *Book) Offer(e shard.Entry, from peerid.ID, v View, now time.Duration) (
 	if o.endorse(e.Seal); o.proven(v) {
 		return new(o.entry), nil
 	}
+	b.noteSigned(o)
 	return nil, nil
 }
 
@@ -76,6 +87,7 @@ func (b *Book) Forget(s shard.Shard, h shard.Handover) {
 			delete(b.offered, id)
 		}
 	}
+	b.endDispute(s, h)
 	delete(b.all, key)
 	delete(b.open, key)
 }
@@ -134,12 +146,18 @@ func (b *Book) Urge(in wire.Span, v View, now time.Duration) (passedOver bool) {
 	return passedOver
 }
 
-// Tidy forgets the offers of which nothing more can come, and reports whether any are left.
+// Tidy begins a round. It forgets the offers of which nothing more can come, and reports whether any are left.
 // heeds says whether we still copy from a peer at a position.
 func (b *Book) Tidy(heeds func(peerid.ID, ring.Position) bool, now time.Duration) (left bool) {
+	b.chargeDisputes()
 	for key, o := range b.all {
 		heeded := slices.ContainsFunc(o.from, func(id peerid.ID) bool { return heeds(id, o.at) })
-		if !heeded || o.stage == PassedOver && now-o.since > offersKept {
+		// Once its partners have gone, a dispute is the last trace of its children.
+		signed := len(o.entry.Seal) > 0
+		if signed && !o.emptied && b.flags(o) {
+			continue
+		}
+		if !heeded || !signed && o.stage == PassedOver && now-o.since > offersKept {
 			b.Forget(key.shard, key.handover)
 		}
 	}

@@ -44,6 +44,10 @@ type offer struct {
 	since, due time.Duration
 	// overdue says that the range has long had no whole lease without their reports.
 	overdue bool
+	// heard says that the holders have been asked, copying that its children's records are being copied,
+	// and emptied that they have been. copyAt is when that is next tried.
+	heard, copying, emptied bool
+	copyAt                  time.Duration
 }
 
 func (o *offer) endorse(more shard.Seal) {

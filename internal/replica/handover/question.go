@@ -30,8 +30,11 @@ type Answer struct {
 
 // Questions returns those of one round, for the offers that have been due for longest.
 func (b *Book) Questions(now time.Duration) (questions []*wire.Endorse) {
-	// One liar alone must cause no questions, unless a lease waits for its report.
-	waits := func(o *offer) bool { return o.due > now || len(o.from) == 1 && (!o.overdue || o.stage == PassedOver) }
+	// One liar alone must cause few questions, unless a lease waits for its report.
+	waits := func(o *offer) bool {
+		idle := o.emptied || len(o.entry.Seal) == 0 && b.creditOf(o.from[0]).unsigned >= maxUnsigned
+		return o.due > now || idle && len(o.from) == 1 && (!o.overdue || o.stage == PassedOver)
+	}
 	due := slices.DeleteFunc(slices.Collect(maps.Values(b.all)), waits)
 	slices.SortFunc(due, func(a, b *offer) int { return cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.at, b.at)) })
 	caused, filling := map[peerid.ID]int{}, map[shard.Shard]*wire.Endorse{}
@@ -62,6 +65,10 @@ func (b *Book) Hear(q *wire.Endorse, answers []Answer, v View, now time.Duration
 			copied = append(copied, o.entry)
 			continue
 		}
+		if o.heard = true; len(o.entry.Seal) == 0 {
+			b.creditOf(o.from[0]).unsigned++
+		}
+		b.noteSigned(o)
 		pause := now - o.since
 		if o.overdue && o.stage != PassedOver {
 			o.stage, pause = Stalled, min(pause, longestStall)

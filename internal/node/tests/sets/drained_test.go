@@ -116,8 +116,8 @@ func TestDrainedTiesOutliveACrashAndThreeJoins(t *testing.T) {
 		w.ExpectTied("talk", posts, 100)
 		w.ExpectTied("from:"+Must(writer.Identities(w.Ctx))[0].Key, posts, 100)
 
-		// One signer has gone, so it takes three holders.
-		loseHandovers(w, w.Peers[2:4], "talk")
+		// One signer has gone, and one holder is left.
+		loseHandovers(w, w.Peers[2:], "talk")
 		w.ExpectTied("talk", posts, 100)
 	})
 }
