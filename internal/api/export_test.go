@@ -3,43 +3,63 @@ package api
 import (
 	"context"
 	"errors"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
-// paging gives its pages in turn, and then the last for ever.
-type paging struct {
+// shelf has some posts. Its flagged pages show a deleted one, as those of a peer that is cut off do.
+type shelf struct {
 	Peer
-	pages []Answer[Post]
+	posts   int
+	flagged func(from, limit int) bool
 }
 
-func (p *paging) Search(context.Context, Request) (Answer[Post], error) {
-	page := p.pages[0]
-	if len(p.pages) > 1 {
-		p.pages = p.pages[1:]
+func (s shelf) Search(_ context.Context, request Request) (page Answer[Post], _ error) {
+	from, _ := strconv.Atoi(request.Cursor)
+	if s.flagged(from, request.Limit) {
+		return Answer[Post]{Results: []Post{{Text: "deleted"}}, Partial: true, Next: new(strconv.Itoa(from + 1))}, nil
+	}
+	for i := from; i < min(s.posts, from+request.Limit); i++ {
+		page.Results = append(page.Results, Post{Text: "kept"})
+	}
+	if from+request.Limit < s.posts {
+		page.Next = new(strconv.Itoa(from + request.Limit))
 	}
 	return page, nil
 }
 
 func TestAnExportIsWholeOrSaysThatItIsNot(t *testing.T) {
-	one, next := []Post{{Text: "a"}}, new("cursor")
-	stalled := Answer[Post]{Partial: true, Next: next}
+	var began time.Time
 	for name, c := range map[string]struct {
-		pages []Answer[Post]
-		posts int
-		err   error
+		flagged func(from, limit int) bool
+		posts   int
+		err     error
 	}{
-		"after a stall": {[]Answer[Post]{{Results: one, Next: next, Partial: true}, stalled, {Results: one}}, 2, nil},
-		"in an outage":  {[]Answer[Post]{{Results: one, Next: next}, stalled}, 1, ErrUnavailable},
-		"flagged":       {[]Answer[Post]{{Results: one, Partial: true}}, 1, ErrUnavailable},
+		"after a stall":  {func(from, _ int) bool { return from == 0 && time.Since(began) < 20*time.Second }, 250, nil},
+		"on a slow link": {func(from, limit int) bool { return from < 250 && limit > 3 }, 250, nil},
+		"in an outage":   {func(from, _ int) bool { return from == MaxLimit }, MaxLimit, ErrUnavailable},
+		"flagged":        {func(from, _ int) bool { return from == 0 }, 0, ErrUnavailable},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var out strings.Builder
-			posts, err := Export(t.Context(), &paging{pages: c.pages}, "", &out)
-			if posts != c.posts || strings.Count(out.String(), "\n") != posts || !errors.Is(err, c.err) {
-				t.Errorf("%s: %d, %v\n%s", name, posts, err, &out)
+			began = time.Now()
+			posts, err := Export(t.Context(), shelf{posts: 250, flagged: c.flagged}, "", &out)
+			lines, kept := strings.Count(out.String(), "\n"), strings.Count(out.String(), "kept")
+			if posts != c.posts || lines != posts || kept != posts || !errors.Is(err, c.err) {
+				t.Errorf("%s: %d posts in %d lines, of which %d are not deleted: %v", name, posts, lines, kept, err)
 			}
 		})
 	}
+}
+
+func TestAllMatchesAreListedOnALinkThatCarriesOnlyShortPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := shelf{posts: 250, flagged: func(_, limit int) bool { return limit > 1 }}
+		if posts, err := AllMatches(t.Context(), slow.Search, "storm", 1000, ErrUnavailable); len(posts) != slow.posts {
+			t.Errorf("%d posts: %v", len(posts), err)
+		}
+	})
 }
