@@ -96,14 +96,18 @@ func (r *Reader) oneAuthor(query *text.Query, muted func(posting.Key) bool) find
 		matcher, home := shard.MatchQuery(query), shard.From(*query.From, shard.Posts)
 		f, covered := finding{floor: q.low, progressed: true, finished: true}, (*coverage)(nil)
 		isAnothers := q.low == q.high && !q.low.By(*query.From)
-		if sent := byAnyone(query); r.poolFor(home.Shard, sent, query, q) != nil && !muted(*query.From) && !isAnothers {
-			q.held = slices.DeleteFunc(slices.Clone(q.held), func(held *posting.Record) bool { return held.Author != *query.From })
+		q.held = without(q.held, func(held *posting.Record) bool { return held.Author != *query.From })
+		isMuted := muted(*query.From)
+		needed := !isAnothers && (!isMuted || len(q.held) > 0) // for the deletes of those
+		if sent := byAnyone(query); needed && r.poolFor(home.Shard, sent, query, q) != nil {
 			p, c := r.scanAuthor(ctx, home.Shard.Home, func() *scan {
 				s := r.scanFor(home.Shard, r.poolFor(home.Shard, sent, query, q), q)
 				s.crowded = true
 				return s
 			})
-			f, covered = findingOf(p, c, q), &c
+			if f, covered = findingOf(p, c, q), &c; isMuted {
+				f.results = nil
+			}
 		}
 		for _, term := range matcher.Terms() {
 			if term == home && covered != nil {

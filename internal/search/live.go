@@ -31,7 +31,7 @@ func (r *Reader) planFor(ctx context.Context, w *watch, search text.Search, me M
 	if !w.opened {
 		return r.plan(ctx, search, me)
 	}
-	return r.replan(ctx, search, me, without(last.named, func(key posting.Key) bool { return !w.shows(key) }))
+	return r.replan(ctx, search, me, last.named, w.shows)
 }
 
 func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield func(api.Event, error) bool) error {

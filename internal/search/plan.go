@@ -41,16 +41,22 @@ func parseSearch(query string) (text.Search, error) {
 
 // plan refuses a search for a name that nobody has.
 func (r *Reader) plan(ctx context.Context, search text.Search, me Me) (plan, error) {
-	p, err := r.replan(ctx, search, me, nil)
+	p, err := r.replan(ctx, search, me, nil, nobody)
 	if err == nil && len(p.unborne) > 0 {
 		err = api.Errorf(api.ErrInvalid, "nobody is called @%s", p.unborne[0])
 	}
 	return p, err
 }
 
-// replan does not. It also finds the deletes of some keys that were named before.
-func (r *Reader) replan(ctx context.Context, search text.Search, me Me, former []posting.Key) (plan, error) {
-	p := plan{sure: true, named: slices.Clone(former)}
+func nobody(posting.Key) bool { return false }
+
+// replan does not. It also finds the deletes of the authors who are shown, and whom a name no longer lets in:
+// some that were named before, and any that it now excludes.
+func (r *Reader) replan(
+	ctx context.Context, search text.Search, me Me, named []posting.Key, shown func(posting.Key) bool,
+) (plan, error) {
+	unshown := func(key posting.Key) bool { return !shown(key) }
+	p := plan{sure: true, named: without(named, unshown)}
 	bearers, err := r.bearersOf(ctx, search, &p)
 	if err != nil {
 		return p, err
@@ -72,6 +78,8 @@ func (r *Reader) replan(ctx context.Context, search text.Search, me Me, former [
 		switch {
 		case err != nil:
 			return p, err
+		case slices.ContainsFunc(a.Except.Names, func(name string) bool { _, known := bearers[name]; return !known }):
+			parts = append(parts, unasked(a.Query, false)) // any author may bear it
 		case !a.HasAuthors():
 			parts = append(parts, r.anyoneBut(a.Query, except, me))
 		case len(authors) > 0:
@@ -81,8 +89,12 @@ func (r *Reader) replan(ctx context.Context, search text.Search, me Me, former [
 		}
 		if hasNames(a) {
 			p.named = append(p.named, without(authors, func(key posting.Key) bool { return slices.Contains(p.named, key) })...)
-			if gone := without(former, func(key posting.Key) bool { return slices.Contains(authors, key) }); len(gone) > 0 {
-				parts = append(parts, onlyDeletes(r.among(a.Query, gone, me.Hides)))
+			gone := without(except, unshown)
+			if a.HasAuthors() {
+				gone = without(named, func(key posting.Key) bool { return unshown(key) || slices.Contains(authors, key) })
+			}
+			if len(gone) > 0 {
+				parts = append(parts, onlyDeletes(r.among(a.Query, gone, nobody)))
 			}
 		}
 	}
@@ -133,6 +145,7 @@ func (p plan) run(ctx context.Context, q quest) finding {
 }
 
 // bearersOf returns the keys that have each of a search's usernames. Usernames are not unique, and nothing says which bearer is the real one.
+// A name whose shard is missing has no entry, since its list may lack a bearer or have a former one.
 func (r *Reader) bearersOf(ctx context.Context, search text.Search, p *plan) (map[string][]posting.Key, error) {
 	var names []string
 	for _, a := range search {
@@ -151,16 +164,19 @@ func (r *Reader) bearersOf(ctx context.Context, search text.Search, p *plan) (ma
 
 	bearers := map[string][]posting.Key{}
 	for i, f := range found {
+		p.names, p.sure = append(p.names, f.shards...), p.sure && f.whole()
 		switch {
 		case len(f.results) > api.MaxLimit:
 			return nil, api.Errorf(api.ErrInvalid, "more than %d people are called @%s: find the right one among people, and use from:KEY", api.MaxLimit, names[i])
-		case len(f.results) == 0 && f.whole():
+		case !f.whole():
+			continue
+		case len(f.results) == 0:
 			p.unborne = append(p.unborne, names[i])
 		}
+		bearers[names[i]] = nil
 		for _, profile := range f.results {
 			bearers[names[i]] = append(bearers[names[i]], profile.Author)
 		}
-		p.names, p.sure = append(p.names, f.shards...), p.sure && f.whole()
 	}
 	return bearers, nil
 }
