@@ -11,7 +11,7 @@ import (
 
 // nearest turns a read of more people than a page holds into one of the nearest names. It returns the read
 // of the stretch that it has ranked, and the farther matches there, which the page passes over. Such a
-// page always lists exactly its limit, which is how a reader knows that there may be more.
+// page is always full, by its limit or its bytes, which is how a reader knows that there may be more.
 func nearest(tx store.Reader, read *wire.Read, matcher *shard.Matcher, e *effort) (stretch *wire.Read, farther map[posting.ID]bool) {
 	if !matcher.Ranks() || read.Limit == 0 || read.Proofs {
 		return read, nil
@@ -37,19 +37,16 @@ func nearest(tx store.Reader, read *wire.Read, matcher *shard.Matcher, e *effort
 		}
 		return ranked.Low == read.Low
 	})
-	if len(matches) <= int(read.Limit) {
-		return read, nil
-	}
 	slices.SortFunc(matches, func(a, b match) int { return a.Compare(b.Rank) })
-	size := 0
-	for _, m := range matches[:read.Limit] {
-		size += m.size
+	listed, size := 0, 0
+	for ; listed < min(len(matches), int(read.Limit)) && size <= wire.MaxPageBytes; listed++ {
+		size += matches[listed].size
 	}
-	if size > wire.MaxPageBytes {
+	if listed == len(matches) || size > wire.MaxPageBytes && !read.Fitting {
 		return read, nil
 	}
 	farther = make(map[posting.ID]bool, len(matches))
-	for _, m := range matches[read.Limit:] {
+	for _, m := range matches[listed:] {
 		farther[m.ID] = true
 	}
 	ranked.Extra = 1 // so that the page does not end at its last match

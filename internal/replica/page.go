@@ -112,10 +112,10 @@ func (m *pageMaker) visit(id posting.ID, value shard.Value) bool {
 	if !isMatch {
 		m.inVain += entryWork + work
 	}
-	// A page that passes over farther names must be full, or it would hide them. Ranking has bounded its work.
-	spent := m.farther == nil && !m.effort.spend(entryWork+work)
+	// A page that passes over farther names must be full, or it would hide them. Ranking has bounded its work and size.
+	spent := m.farther == nil && (!m.effort.spend(entryWork+work) || m.size > wire.MaxPageBytes)
 	full := m.read.Limit > 0 && m.matches == int(m.read.Limit)+m.ahead
-	if spent || full || m.size > wire.MaxPageBytes || len(m.shaded) == wire.MaxPageMarks {
+	if spent || full || len(m.shaded) == wire.MaxPageMarks {
 		m.Floor = id
 		return false
 	}

@@ -16,7 +16,7 @@ import (
 // make the reader ask again.
 func (g *gather) marksOf(page *wire.Page) []wire.Mark {
 	p := g.pool
-	if !p.matcher.Ranks() || g.read.Proofs || len(page.Records)+len(page.Refs) < int(g.read.Limit) {
+	if !p.matcher.Ranks() || g.read.Proofs {
 		return page.Marks
 	}
 	p.mu.Lock()
@@ -26,15 +26,17 @@ func (g *gather) marksOf(page *wire.Page) []wire.Mark {
 		refs = append(refs, wire.RefTo(posting.ID(posting.AuthorOf(raw)), raw))
 	}
 	var horizon shard.Rank
-	listed := map[posting.ID]bool{}
+	listed, size := map[posting.ID]bool{}, 0
 	for _, ref := range refs {
 		if record := p.known[ref]; record != nil {
-			if rank, ok := p.rankOf(record); ok {
+			if rank, ok := p.rankOf(record); ok && !listed[record.ID] {
+				size += len(record.Raw)
 				listed[record.ID], horizon = true, slices.MaxFunc([]shard.Rank{horizon, rank}, shard.Rank.Compare)
 			}
 		}
 	}
-	if len(listed) < g.wanted {
+	full := len(refs) >= int(g.read.Limit) && len(listed) >= g.wanted || g.read.Fitting && size > wire.MaxPageBytes
+	if !full {
 		return page.Marks
 	}
 	p.horizon = nearer(p.horizon, horizon)

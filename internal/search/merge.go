@@ -148,6 +148,11 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 		return gathered{flaw: noQuorum}
 	}
 	got.floor, got.asOf, got.scanned = candidates[n-1].floor, g.Now, math.MaxInt32
+	for _, p := range all {
+		if g.lacksDue(p) && g.isOutOfBytes(p.floor) { // the next read hears it out
+			got.floor = higher(got.floor, p.floor)
+		}
+	}
 	for _, p := range candidates[:n] {
 		// A reply may have been long on its way, so its age counts from the request.
 		got.asOf = earlier(got.asOf, p.Asked.Add(-time.Duration(p.Body.AgeMS)*time.Millisecond))
@@ -174,7 +179,7 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 	progress := got.floor.Compare(g.read.High) <= 0 && (found > 0 || leadsOn || !g.lacksDue(candidates[n-1]))
 	if !progress || lone > maxLoneHandovers {
 		got.flaw = stuck
-	} else if lone > 0 || !complete && found < g.wanted {
+	} else if lone > 0 || !complete && !g.isFull(got.floor) {
 		got.flaw = short
 	}
 	return got
@@ -190,7 +195,21 @@ func (g *gather) dissents(p rankedPage) bool {
 	if notDue := posting.FirstAt(g.dueUpTo() + 1); !g.lacksDue(p) {
 		return p.floor.Compare(notDue) >= 0 && g.matchesAbove(notDue) < g.wanted
 	}
-	return g.matchesAbove(p.floor) < g.wanted
+	return !g.isFull(p.floor)
+}
+
+// isFull reports whether the records from a floor upwards are all that one page can be asked for.
+func (g *gather) isFull(floor posting.ID) bool {
+	return g.matchesAbove(floor) >= g.wanted || g.isOutOfBytes(floor)
+}
+
+// isOutOfBytes reports whether a page of records ends at or above a floor. One of references goes on below it.
+func (g *gather) isOutOfBytes(floor posting.ID) bool {
+	size := 0
+	for _, record := range g.askedBetween(floor, g.read.High) {
+		size += len(record.Raw)
+	}
+	return size > wire.MaxPageBytes
 }
 
 func (g *gather) isBare(got gathered) bool {

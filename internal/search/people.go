@@ -33,6 +33,9 @@ func (r *Reader) People(ctx context.Context, request api.Request, me Me) (answer
 	began := s.at
 	s.begin(within)
 	more := s.fill(within)
+	if !more && !s.unsure && request.Cursor != "" {
+		more = s.fillByKey(within)
+	}
 	cancel()
 	s.reads.Wait()
 
@@ -42,6 +45,7 @@ func (r *Reader) People(ctx context.Context, request api.Request, me Me) (answer
 	if s.unsure || !all {
 		shown, more = s.stayAt(began, shown), true
 	}
+	s.at = s.at.giving(shown, s.muted)
 	answer.Results, answer.Shards = r.profilesOf(shown), s.accounts
 	for _, p := range s.muted {
 		answer.Muted = append(answer.Muted, p.Author.String())
@@ -79,19 +83,12 @@ type peopleSearch struct {
 	partial, unsure bool
 }
 
-// stayAt takes the cursor back to where the page began, and has it name those who were shown, so that the next page
-// can give the rest. It returns as many of them as it has room for.
+// stayAt takes the cursor back to where the page began, so that the next page can give the rest.
+// It returns as many of those who were to be shown as the cursor has room to name.
 func (s *peopleSearch) stayAt(began peopleCursor, shown []*posting.Record) []*posting.Record {
+	shown = shown[:min(len(shown), maxAhead-len(began.given))]
 	s.at = began
-	name := func(people []*posting.Record) []*posting.Record {
-		people = people[:min(len(people), maxAhead-len(s.at.promoted))]
-		for _, p := range people {
-			s.at.promoted = append(s.at.promoted, p.ID.Order())
-		}
-		return people
-	}
-	shown = name(shown)
-	s.muted = name(s.muted)
+	s.at.ahead += len(shown) + len(s.muted)
 	return shown
 }
 
@@ -109,6 +106,9 @@ func (s *peopleSearch) begin(ctx context.Context) {
 		s.reads.Go(func() { read <- s.readStretch(ctx, list, from, want) })
 		s.first[i] = sync.OnceValue(func() *stretch { return s.account(i, <-read) })
 	}
+	if s.at.list == len(s.lists) {
+		return
+	}
 	s.familiar, s.remembered = s.acquaintances(func(p *posting.Record) bool { _, ok := rankIn(s.lists, p); return ok })
 	// Waiting to see which of them the lists hold would cost a short prefix a second round trip.
 	if !s.lists[s.at.list].Ranks() || s.at.bookmark == listStart && s.promotesAt(s.at.list) {
@@ -117,7 +117,7 @@ func (s *peopleSearch) begin(ctx context.Context) {
 }
 
 // want is how many people a stretch should have, since some will have been shown already, or be muted.
-func (s *peopleSearch) want() int { return s.limit + len(s.at.promoted) + len(s.muted) }
+func (s *peopleSearch) want() int { return s.limit + s.at.ahead + len(s.muted) }
 
 // promotesAt reports whether familiar keys come before a list: the exact usernames, or the first of the others.
 func (s *peopleSearch) promotesAt(list int) bool { return list == 0 || !s.lists[list-1].Ranks() }
@@ -141,7 +141,7 @@ func (s *peopleSearch) fill(ctx context.Context) (more bool) {
 		for got := s.first[s.at.list](); ; got = s.account(s.at.list, s.readStretch(ctx, list, s.at.bookmark, s.want())) {
 			s.unsure = s.unsure || !got.progressed || got.doubtful
 			for i, p := range got.people {
-				if !slices.Contains(s.at.promoted, p.ID.Order()) && !s.add(p.Record) {
+				if !s.at.gave(p.Author) && !s.add(p.Record) {
 					s.at.bookmark = got.before(i, list)
 					return true
 				}
@@ -208,7 +208,7 @@ func (s *peopleSearch) promote(ctx context.Context) bool {
 		if !s.add(p) {
 			return false
 		}
-		s.at.promoted = append(s.at.promoted, p.ID.Order())
+		s.at.ahead++
 	}
 	return true
 }
@@ -217,7 +217,7 @@ func (s *peopleSearch) promote(ctx context.Context) bool {
 func (s *peopleSearch) familiarIn(group []shard.List, listed map[posting.ID]*posting.Record) (familiar []*posting.Record) {
 	var people []person
 	consider := func(p *posting.Record) {
-		if _, known := s.familiar[p.Author]; known && !s.me.Hides(p.Author) && !slices.Contains(s.at.promoted, p.ID.Order()) {
+		if _, known := s.familiar[p.Author]; known && !s.me.Hides(p.Author) && !s.at.gave(p.Author) {
 			if rank, ok := rankIn(group, p); ok {
 				people = append(people, person{p, rank})
 			}
@@ -235,7 +235,7 @@ func (s *peopleSearch) familiarIn(group []shard.List, listed map[posting.ID]*pos
 		a, b := s.familiar[p.Author], s.familiar[q.Author]
 		return cmp.Or(cmp.Compare(b.level, a.level), cmp.Compare(p.rank.Distance, q.rank.Distance), cmp.Compare(a.since, b.since), p.rank.Compare(q.rank))
 	})
-	for _, p := range people[:min(len(people), max(maxPromoted-len(s.at.promoted), 0))] {
+	for _, p := range people[:min(len(people), max(maxPromoted-s.at.ahead, 0))] {
 		familiar = append(familiar, p.Record)
 	}
 	return familiar

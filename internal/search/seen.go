@@ -30,6 +30,23 @@ func seenIn(tx store.Reader, key posting.Key) *posting.Record {
 	return seen
 }
 
+// seenAmong returns the seen profiles of the keys with some orders, the highest first.
+func (r *Reader) seenAmong(orders []uint64) (seen []*posting.Record) {
+	_ = r.Store.View(func(tx store.Reader) error { // a failure only has them sent again
+		for _, order := range slices.Backward(slices.Sorted(slices.Values(orders))) {
+			first, last := posting.FirstAt(order), posting.LastAt(order)
+			tx.Ascend(store.Profiles, first[:], last[:], func(key, _ []byte) bool {
+				if p := seenIn(tx, posting.Key(key)); p != nil {
+					seen = append(seen, p)
+				}
+				return true
+			})
+		}
+		return nil
+	})
+	return seen
+}
+
 func (r *Reader) newestSeen(p *posting.Record) *posting.Record {
 	if seen := r.Seen(p.Author); seen != nil && p.Kind == posting.Profile && seen.Supersedes(p) {
 		return seen

@@ -26,6 +26,9 @@ const (
 	Resembling
 	// Scattered matches the rest that have each of its words so.
 	Scattered
+
+	// unranked, added to one of the last three, leaves the matches in their shard's order.
+	unranked Mode = 8
 )
 
 // Filter is the test that a reader sends to replicas, and then repeats itself.
@@ -59,7 +62,7 @@ func (f Filter) Compile() (*Matcher, error) {
 	switch f.Mode {
 	case Everything, Named:
 		return &Matcher{Filter: f}, nil
-	case Extending, Resembling, Scattered:
+	case Extending, Resembling, Scattered, Extending | unranked, Resembling | unranked, Scattered | unranked:
 		name, err := text.ParseNameQuery(f.Text)
 		return &Matcher{Filter: f, name: name}, err
 	case Query:

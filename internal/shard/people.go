@@ -119,6 +119,15 @@ func (m *Matcher) After(past Rank) *Matcher {
 	return &after
 }
 
+// ByKey returns a matcher for the same people that does not rank them.
+func (m *Matcher) ByKey() *Matcher {
+	byKey := *m
+	if m.Ranks() {
+		byKey.Mode |= unranked
+	}
+	return &byKey
+}
+
 // Rank returns the place of a profile in a list of people, and whether it has one.
 func (m *Matcher) Rank(r *posting.Record) (Rank, bool) {
 	if r.Kind != posting.Profile {
@@ -129,7 +138,7 @@ func (m *Matcher) Rank(r *posting.Record) (Rank, bool) {
 	}
 	mode, distance := place(m.name, r)
 	rank := Rank{Distance: uint8(min(distance, math.MaxUint8)), ID: r.ID}
-	return rank, mode == m.Mode && m.Past.Compare(rank) < 0
+	return rank, mode == m.Mode&^unranked && m.Past.Compare(rank) < 0
 }
 
 // place returns the first list that a profile matches in, or Everything. Each test implies that

@@ -10,7 +10,7 @@ const parseWork, labelWork = 100, 30
 
 // Weigh reports whether a record is a result, and the work that it took to find out.
 func (m *Matcher) Weigh(r *posting.Record) (matches bool, work text.Work) {
-	switch m.Mode {
+	switch m.Mode &^ unranked {
 	case Query:
 		if r.Kind != posting.Post || !m.Concerns(r.ID) || !m.query.Allows(r.Author) {
 			return false, 0
