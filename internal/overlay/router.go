@@ -73,7 +73,16 @@ func (rt *router) ping(ctx context.Context, p peerid.Peer, limit time.Duration) 
 
 // receives reports whether a peer answers at an address for which there is only a stranger's word.
 func (rt *router) receives(p peerid.Peer, within *transport.Allowance) bool {
-	ctx, cancel := context.WithTimeout(rt.ctx, rt.patience())
+	return rt.answersWithin(rt.ctx, p, within)
+}
+
+// CallerReceives is receives for the sender of a request, whose method Prompts.
+func (rt *router) CallerReceives(request context.Context, from peerid.Peer) bool {
+	return rt.answersWithin(request, from, transport.Earn(request, pingBytes))
+}
+
+func (rt *router) answersWithin(ctx context.Context, p peerid.Peer, within *transport.Allowance) bool {
+	ctx, cancel := context.WithTimeout(ctx, rt.patience())
 	defer cancel()
 	ping := PingMethod
 	ping.Within, ping.Exact = within, true

@@ -40,8 +40,8 @@ type visitor struct {
 	unflag  func()
 }
 
-func (v *visitor) run(result *visit) {
-	ctx, cancel := context.WithTimeout(v.ctx, visitTimeout)
+func (v *visitor) run(ctx context.Context, result *visit) {
+	ctx, cancel := context.WithTimeout(ctx, visitTimeout)
 	defer cancel()
 	err := v.compare(ctx)
 	if err == nil && slices.ContainsFunc(v.lacking, v.visits.corroborated) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,8 +12,8 @@ import (
 	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -25,6 +26,7 @@ const (
 	// resultKept is how long a visitor has to ask for its result. gapsKept outlasts the pause between its visits.
 	resultKept, gapsKept = time.Minute, 3 * sweepEvery
 	// maxVisits bounds those that are kept, except of members that this peer has lost. A visitor needs one for each set that we are in.
+	// Keys are cheap, so the other visitors of one host count as one peer.
 	maxVisits, maxVisitsPerPeer = 256, 4 * ring.Replicas
 )
 
@@ -36,7 +38,9 @@ type visitKey struct {
 
 // visit is one comparison. Its lacking and failed may be read once over is closed.
 type visit struct {
-	number  uint32
+	number uint32
+	// host is unset for a member that this peer has lost.
+	host    netip.Addr
 	over    chan struct{}
 	lacking spans
 	failed  bool
@@ -79,26 +83,38 @@ func (r *Replica) startVisits() {
 	})
 }
 
-// open returns the visit with a number, and whether it is new. It returns nil if the visitor must wait.
-func (vs *visits) open(key visitKey, number uint32, lost bool) (v *visit, isNew bool) {
+// find returns the visit with a number, unless it has failed or expired.
+func (vs *visits) find(key visitKey, number uint32) *visit {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
 	maps.DeleteFunc(vs.all, func(_ visitKey, v *visit) bool { return !v.expires.IsZero() && time.Now().After(v.expires) })
-	v = &visit{number: number, over: make(chan struct{})}
-	own := quorum.Count(slices.Collect(maps.Keys(vs.all)), func(k visitKey) bool { return k.from == key.from })
+	if v := vs.all[key]; v != nil && v.number == number && !v.failed {
+		return v
+	}
+	return nil
+}
+
+// open keeps a new visit, or reports that the visitor must wait.
+func (vs *visits) open(key visitKey, v *visit) bool {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	own, stranger := 0, v.host.IsValid()
+	for k, other := range vs.all {
+		if k != key && (k.from == key.from || stranger && other.host == v.host) {
+			own++
+		}
+	}
 	switch last := vs.all[key]; {
-	case last == nil && (own >= maxVisitsPerPeer || len(vs.all) >= maxVisits && !lost):
-		return nil, false
+	case own >= maxVisitsPerPeer, last == nil && len(vs.all) >= maxVisits && stranger:
+		return false
 	case last == nil:
-	case last.number == number && !last.failed:
-		return last, false
 	case last.expires.IsZero():
-		return nil, false
+		return false
 	default:
 		v.gaps = last.gaps
 	}
 	vs.all[key] = v
-	return v, true
+	return true
 }
 
 func (vs *visits) close(v *visit, lacking spans, err error) {
@@ -192,13 +208,11 @@ func (r *Replica) serveBring(ctx context.Context, from peerid.Peer, request wire
 
 // receive starts a visit's comparison if need be, and waits a moment for its result.
 func (r *Replica) receive(ctx context.Context, from peerid.Peer, key visitKey, asked wire.Bring) wire.Brought {
-	_, lost := r.Overlay.Lost(from.ID)
-	v, isNew := r.visits.open(key, asked.Visit, lost)
+	v := r.visits.find(key, asked.Visit)
 	if v == nil {
-		return wire.Brought{}
-	}
-	if isNew {
-		async.Send(r.ctx, r.visits.begun, func() { (&visitor{Replica: r, peer: from, visitKey: key}).run(v) })
+		if v = r.beginVisit(ctx, from, key, asked.Visit); v == nil {
+			return wire.Brought{}
+		}
 	}
 	select {
 	case <-v.over:
@@ -207,4 +221,17 @@ func (r *Replica) receive(ctx context.Context, from peerid.Peer, key visitKey, a
 	case <-ctx.Done():
 	}
 	return wire.Brought{}
+}
+
+// beginVisit returns nil if the visitor must wait, or does not answer at the address that its request has claimed.
+func (r *Replica) beginVisit(request context.Context, from peerid.Peer, key visitKey, number uint32) *visit {
+	ctx, v := r.ctx, &visit{number: number, over: make(chan struct{})}
+	if _, lost := r.Overlay.Lost(from.ID); !lost {
+		request, ctx, v.host = transport.Yielding(request), transport.Yielding(ctx), transport.HostOf(from.Addr)
+	}
+	if !r.Overlay.CallerReceives(request, from) || !r.visits.open(key, v) {
+		return nil
+	}
+	async.Send(ctx, r.visits.begun, func() { (&visitor{Replica: r, peer: from, visitKey: key}).run(ctx, v) })
+	return v
 }

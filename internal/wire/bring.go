@@ -13,7 +13,9 @@ const MaxLacking = 64
 // The methods by which a copy outside a set reaches its replicas.
 var (
 	// BringMethod asks a replica to compare a span with the caller's copy, and to take what it may of the difference.
-	BringMethod = transport.Method[Request[Bring], Reply[Brought]]{Code: opcode.Bring, Class: transport.Repair, Habitual: true}
+	BringMethod = transport.Method[Request[Bring], Reply[Brought]]{
+		Code: opcode.Bring, Class: transport.Repair, Habitual: true, Prompts: true,
+	}
 	// LostMethod asks whether a member has been away for over a day. The reply is nil if it is not remembered so.
 	LostMethod = transport.Method[peerid.ID, *standing.Lost]{Code: opcode.Lost, Class: transport.Repair, Habitual: true}
 )

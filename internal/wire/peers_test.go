@@ -24,12 +24,16 @@ import (
 )
 
 // startPeers runs the members in memory until the test ends. The first one's replies pass through intercept.
-func startPeers(t *testing.T, intercept transport.Interceptor) (peers []*node.Node) {
+func startPeers(t *testing.T, intercept transport.Interceptor) []*node.Node {
+	return startPeersOn(t, simnet.New(1), intercept)
+}
+
+func startPeersOn(t *testing.T, links *simnet.Network, intercept transport.Interceptor) (peers []*node.Node) {
 	var enrolled []overlay.Enrolled
 	for n := range members {
 		enrolled = append(enrolled, overlay.Enrolled{Key: keyOf(n), Addr: peerOf(n).Addr})
 	}
-	roster, links := must(overlay.NewRoster(rules, enrolled)), simnet.New(1)
+	roster := must(overlay.NewRoster(rules, enrolled))
 	for n, m := range enrolled {
 		st, source := simdisk.NewDisk().Open(), rand.NewChaCha8([32]byte{byte(n)})
 		if err := node.Prepare(st, node.Prepared{Rules: rules, Key: m.Key, Addr: m.Addr, Roster: roster, Member: true, Rand: rand.New(source)}); err != nil {
