@@ -13,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/account"
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/invitation"
+	"github.com/murmur-search/murmur/internal/portmap"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -35,7 +36,7 @@ type Config struct {
 	// SpareSocket opens another port on the same host, from which to test other peers' reachability.
 	SpareSocket func() (transport.PacketConn, error)
 	// MapPort, if set, keeps a port open in the router until ctx ends. A simulation has none, or its own.
-	MapPort func(ctx context.Context, port uint16, log *slog.Logger, mapped func(outer uint16))
+	MapPort func(ctx context.Context, request portmap.Request)
 	// Unanswered is called if a new peer has waited a while for Join, and has returned before Start does.
 	Unanswered func()
 

@@ -15,72 +15,110 @@ const (
 	lease = time.Hour
 	// renewEvery is far more often, because a router forgets its mappings when it restarts.
 	renewEvery = 2 * time.Minute
-	// mostPause is the longest between tries where no router has answered.
-	mostPause = 30 * time.Minute
-	// farewellTime bounds the removal, which holds up a stop.
-	farewellTime = time.Second
+	// The pause after a failure doubles from firstPause to mostPause.
+	firstPause, mostPause = time.Second, 30 * time.Minute
+	// removalTime bounds the removal, which holds up a stop.
+	removalTime = time.Second
 )
 
-// router forwards an outer port to an inner one, and returns the outer port that it has chosen.
-// A lease of zero removes the mapping.
-type router func(ctx context.Context, inner, outer uint16, lease time.Duration) (uint16, error)
-
-// Keep maps a port until ctx ends, and then removes the mapping. It tells mapped of the outer port at each renewal.
-func Keep(ctx context.Context, port uint16, log *slog.Logger, mapped func(outer uint16)) {
-	m := mapping{inner: port, outer: port, finders: []finder{findNATPMP, findUPnP}}
-	m.keep(ctx, log, mapped)
+// Request is for one mapping.
+type Request struct {
+	// Inner is the machine's port, and Outer the router's port that it would like.
+	Inner, Outer uint16
+	// Moved is raised when an address has changed, so that the router may have restarted or be another.
+	Moved async.Signal
+	// Mapped is told of the outer port after each renewal, or of zero if that has failed.
+	Mapped func(outer uint16)
+	Log    *slog.Logger
 }
 
-type finder func(context.Context) (router, error)
+// router is one that has been found on a link.
+type router interface {
+	add(ctx context.Context, inner, outer uint16) (grant, error)
+	remove(ctx context.Context, inner, outer uint16) error
+}
+
+// grant is what a router has chosen, whatever it was asked for.
+type grant struct {
+	outer uint16
+	lasts time.Duration
+}
+
+type finder func(context.Context, link) (router, error)
+
+// Keep maps a port until ctx ends, and then removes the mapping.
+func Keep(ctx context.Context, request Request) {
+	m := mapping{Request: request, findLink: defaultLink, finders: []finder{findNATPMP, findUPnP}}
+	m.keep(ctx)
+}
 
 type mapping struct {
-	inner, outer uint16
-	finders      []finder
-	// holder is nil while no router has the mapping.
+	Request
+	findLink func() (link, error)
+	finders  []finder
+	// holder is the router that may have the mapping, if any, and heldOn the link on which it was found.
 	holder router
+	heldOn link
 }
 
-func (m *mapping) keep(ctx context.Context, log *slog.Logger, mapped func(outer uint16)) {
-	for pause := renewEvery / 8; ctx.Err() == nil; {
-		if err := m.renew(ctx); err != nil {
-			log.Debug("no router maps the port", "err", err)
-			pause = min(2*pause, mostPause)
+func (m *mapping) keep(ctx context.Context) {
+	defer m.release(context.WithoutCancel(ctx))
+	for retry := firstPause; ctx.Err() == nil; {
+		pause := retry
+		if granted, err := m.renew(ctx); err == nil {
+			m.Outer, pause, retry = granted.outer, min(granted.lasts/2, renewEvery), firstPause
+			m.Mapped(m.Outer)
 		} else {
-			mapped(m.outer)
-			pause = renewEvery
+			m.Log.Debug("no router maps the port", "err", err)
+			retry = min(2*retry, mostPause)
+			m.Mapped(0)
 		}
-		async.Sleep(ctx, pause)
+		select {
+		case <-m.Moved:
+			retry = firstPause
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// renew looks for a router anew if the link has changed, or the last one fails.
+func (m *mapping) renew(ctx context.Context) (grant, error) {
+	on, failures := m.findLink()
+	if failures != nil {
+		return grant{}, failures
+	}
+	if on.gateway != m.heldOn.gateway {
+		m.holder = nil // it is out of reach, and its address may be a stranger's here
+	} else if on != m.heldOn {
+		m.release(ctx)
 	}
 	if m.holder != nil {
-		farewell, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewellTime)
-		defer cancel()
-		_, _ = m.holder(farewell, m.inner, m.outer, 0) // or else the lease runs out
-	}
-}
-
-// renew looks for a router anew if the last one fails, since the machine may have moved.
-func (m *mapping) renew(ctx context.Context) (failures error) {
-	if m.holder != nil && m.ask(ctx, m.holder) == nil {
-		return nil
-	}
-	m.holder = nil
-	for _, find := range m.finders {
-		r, err := find(ctx)
-		if err == nil {
-			err = m.ask(ctx, r)
+		if granted, err := m.holder.add(ctx, m.Inner, m.Outer); err == nil || ctx.Err() != nil {
+			return granted, err
 		}
+	}
+	for _, find := range m.finders {
+		r, err := find(ctx, on)
 		if err == nil {
-			return nil
+			var granted grant
+			// A request that was cut short may have been carried out.
+			if granted, err = r.add(ctx, m.Inner, m.Outer); err == nil || ctx.Err() != nil {
+				m.holder, m.heldOn = r, on
+				return granted, err
+			}
 		}
 		failures = errors.Join(failures, err)
 	}
-	return failures
+	return grant{}, failures
 }
 
-func (m *mapping) ask(ctx context.Context, r router) error {
-	outer, err := r(ctx, m.inner, m.outer, lease)
-	if err == nil {
-		m.outer, m.holder = outer, r
+func (m *mapping) release(ctx context.Context) {
+	if m.holder == nil {
+		return
 	}
-	return err
+	ctx, cancel := context.WithTimeout(ctx, removalTime)
+	defer cancel()
+	_ = m.holder.remove(ctx, m.Inner, m.Outer) // or else the lease runs out
+	m.holder = nil
 }

@@ -5,66 +5,136 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/knownbug"
+	natpmp "github.com/jackpal/go-nat-pmp"
+
+	"github.com/murmur-search/murmur/internal/async"
 )
 
-func TestAMappingIsRenewedMovesToANewRouterAndIsRemoved(t *testing.T) {
+// home is how a machine's NAT-PMP router stands at some time.
+type home struct {
+	gateway, local string
+	// grants is zero while the router does not answer.
+	grants  uint16
+	seconds uint32
+}
+
+func usualHome() home { return home{"10.0.0.1", "10.0.0.2", 8000, 3600} }
+
+// story is a mapping's life in a home that changes.
+type story struct {
+	change       func(h *home, at time.Duration)
+	moved, stops time.Duration
+	// asked has the requests that a router has answered, and told the ports that the peer has heard of.
+	asked []string
+	told  []uint16
+}
+
+func (s story) check(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		var asked []string
-		// Each router grants one port, and answers only for a time.
-		findRouter := func(grants uint16, until time.Duration) finder {
-			r := func(_ context.Context, _, outer uint16, lease time.Duration) (uint16, error) {
-				if time.Since(began) > until {
-					return 0, errors.New("no answer")
-				}
-				asked = append(asked, fmt.Sprint(time.Since(began), " ", outer, " for ", lease))
-				return grants, nil
-			}
-			return func(context.Context) (router, error) { return r, nil }
+		now := func() home {
+			h := usualHome()
+			s.change(&h, time.Since(began))
+			return h
 		}
-		m := mapping{inner: 7707, outer: 7707, finders: []finder{findRouter(1, 3*time.Minute), findRouter(2, time.Hour)}}
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-		defer cancel()
+		var asked []string
 		var told []uint16
-		m.keep(ctx, slog.New(slog.DiscardHandler), func(outer uint16) { told = append(told, outer) })
-		want := []string{"0s 7707 for 1h0m0s", "2m0s 1 for 1h0m0s", "4m0s 1 for 1h0m0s", "5m0s 2 for 0s"}
-		if !slices.Equal(asked, want) || !slices.Equal(told, []uint16{1, 1, 2}) {
+		m := mapping{Request: Request{Inner: 7707, Outer: 7707, Moved: async.NewSignal(), Log: slog.New(slog.DiscardHandler)}}
+		m.Mapped = func(outer uint16) { told = append(told, outer) }
+		m.findLink = func() (link, error) {
+			return link{netip.MustParseAddr(now().gateway), netip.MustParseAddr(now().local)}, nil
+		}
+		m.finders = []finder{func(_ context.Context, on link) (router, error) {
+			return natPMPRouter(func(_ string, _, outer, seconds int) (*natpmp.AddPortMappingResult, error) {
+				h := now()
+				if h.grants == 0 {
+					return nil, errors.New("no answer")
+				}
+				asked = append(asked, fmt.Sprint(time.Since(began), ": ", outer, " to ", on.local, " for ", seconds))
+				return &natpmp.AddPortMappingResult{MappedExternalPort: h.grants, PortMappingLifetimeInSeconds: h.seconds}, nil
+			}), nil
+		}}
+		if s.moved > 0 {
+			time.AfterFunc(s.moved, m.Moved.Raise)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), s.stops)
+		defer cancel()
+		if m.keep(ctx); !slices.Equal(asked, s.asked) || !slices.Equal(slices.Compact(slices.Clone(told)), s.told) {
 			t.Errorf("the routers were asked %q, and the peer told %v", asked, told)
 		}
 	})
 }
 
-func TestKnownBugAStopAfterAFailedRenewalLeavesThePortMapped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		began := time.Now()
-		var mappedUntil time.Time
-		missesOneRenewal := func(_ context.Context, _, outer uint16, lease time.Duration) (uint16, error) {
-			if time.Since(began) == renewEvery {
-				return 0, errors.New("no answer")
+const firstRequest = "0s: 7707 to 10.0.0.2 for 3600"
+
+func TestAMappingIsRenewedMovesToANewRouterAndIsRemoved(t *testing.T) {
+	story{
+		change: func(h *home, at time.Duration) {
+			if at > 3*time.Minute {
+				*h = home{"10.9.0.1", "10.9.0.2", 9000, 3600}
 			}
-			mappedUntil = time.Now().Add(lease)
-			return outer, nil
-		}
-		find := func(context.Context) (router, error) { return missesOneRenewal, nil }
-		m := mapping{inner: 7707, outer: 7707, finders: []finder{find}}
-		ctx, cancel := context.WithTimeout(t.Context(), renewEvery+time.Second)
-		defer cancel()
-		m.keep(ctx, slog.New(slog.DiscardHandler), func(uint16) {})
-		left := time.Until(mappedUntil)
-		if left > time.Hour {
-			t.Errorf("the lease has %v left", left)
-		}
-		knownbug.Always(t, func() error {
-			if left > 0 {
-				return fmt.Errorf("the port stays mapped for %v", left)
+		},
+		stops: 5 * time.Minute,
+		asked: []string{
+			firstRequest, "2m0s: 8000 to 10.0.0.2 for 3600", "4m0s: 8000 to 10.9.0.2 for 3600", "5m0s: 0 to 10.9.0.2 for 0",
+		},
+		told: []uint16{8000, 9000},
+	}.check(t)
+}
+
+func TestAMappingIsRenewedAtHalfOfAShortLease(t *testing.T) {
+	story{
+		change: func(h *home, _ time.Duration) { h.seconds = 60 },
+		stops:  40 * time.Second,
+		asked:  []string{firstRequest, "30s: 8000 to 10.0.0.2 for 3600", "40s: 0 to 10.0.0.2 for 0"},
+		told:   []uint16{8000},
+	}.check(t)
+}
+
+func TestAMappingFollowsTheMachineToANewAddressOnItsLAN(t *testing.T) {
+	story{
+		change: func(h *home, at time.Duration) {
+			if at > 0 {
+				h.local = "10.0.0.3"
 			}
-			return nil
-		})
-	})
+		},
+		stops: 3 * time.Minute,
+		asked: []string{
+			firstRequest, "2m0s: 0 to 10.0.0.2 for 0", "2m0s: 8000 to 10.0.0.3 for 3600", "3m0s: 0 to 10.0.0.3 for 0",
+		},
+		told: []uint16{8000},
+	}.check(t)
+}
+
+// The router forwards packets a moment before it takes requests.
+func TestAMappingIsRenewedAsSoonAsAnAddressChanges(t *testing.T) {
+	story{
+		change: func(h *home, at time.Duration) {
+			if at > 0 && at < 12*time.Second {
+				h.grants = 0
+			}
+		},
+		moved: 10 * time.Second, stops: 20 * time.Second,
+		asked: []string{firstRequest, "13s: 8000 to 10.0.0.2 for 3600", "20s: 0 to 10.0.0.2 for 0"},
+		told:  []uint16{8000, 0, 8000},
+	}.check(t)
+}
+
+func TestAStopAfterAFailedRenewalRemovesTheMapping(t *testing.T) {
+	story{
+		change: func(h *home, at time.Duration) {
+			if at == renewEvery {
+				h.grants = 0
+			}
+		},
+		stops: renewEvery + firstPause/2,
+		asked: []string{firstRequest, "2m0.5s: 0 to 10.0.0.2 for 0"},
+		told:  []uint16{8000, 0},
+	}.check(t)
 }

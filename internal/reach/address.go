@@ -32,9 +32,9 @@ func (j *Judge) Advertise(addr netip.AddrPort, now time.Duration) bool {
 	return news
 }
 
-// Forward is Advertise for a port that a router has mapped, wherever the peer is seen.
+// Forward is Advertise for a port that a router has mapped, wherever the peer is seen. Zero says that none has.
 func (j *Judge) Forward(port uint16, now time.Duration) bool {
-	if seen := j.sighting.addr; seen.IsValid() {
+	if seen := j.sighting.addr; seen.IsValid() && port != 0 {
 		j.sighting.addr = netip.AddrPortFrom(seen.Addr(), port)
 		j.sighting.forget(j.addr)
 	}
