@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"net/url"
@@ -112,10 +113,31 @@ func checkNoBody(r *http.Request) error {
 	return nil
 }
 
-// hasEmptyName tells `"as": ""` from no "as" at all, which a body's own type cannot.
-func hasEmptyName(body []byte) bool {
-	var named struct{ As *string }
-	return json.Unmarshal(body, &named) == nil && named.As != nil && *named.As == ""
+// checkSet refuses what a variable that was never set gives in JSON. A body's own type would take that for a field
+// that is left out, and so act as the default identity, purge up to now, or make a new key.
+func checkSet(name string, value any) (err error) {
+	switch value := value.(type) {
+	case nil:
+		return api.Errorf(api.ErrInvalid, "%.40q cannot be null: give it a value, or leave it out", name)
+	case string:
+		if value == "" {
+			return emptyFields[strings.ToLower(name)]
+		}
+	case []any:
+		for _, item := range value {
+			err = cmp.Or(err, checkSet(name, item))
+		}
+	case map[string]any:
+		for field, item := range value {
+			err = cmp.Or(err, checkSet(field, item))
+		}
+	}
+	return err
+}
+
+var emptyFields = map[string]error{
+	"as":     errEmptyName,
+	"secret": api.Errorf(api.ErrInvalid, "secret is empty: give an identity's secret, or leave it out for a new key"),
 }
 
 // asQuery is the query string that names an identity, or none for the default one.

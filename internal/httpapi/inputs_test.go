@@ -34,6 +34,18 @@ func TestARouteRefusesWhatItDoesNotTake(t *testing.T) {
 		{"POST /v1/purges", `{"all":true,"as":""}`},
 		{"POST /v1/posts", `{"text":"hello","as":""}`},
 		{"PUT /v1/profile", `{"username":"ana","as":""}`},
+		{"POST /v1/posts", `{"text":"hello","AS":""}`},
+		{"POST /v1/identities", `{"name":"work","secret":""}`},
+
+		{"POST /v1/purges", `{"all":true,"as":null}`},
+		{"POST /v1/purges", `{"all":true,"until":null}`},
+		{"POST /v1/posts", `{"text":"hello","as":null}`},
+		{"POST /v1/posts", `{"text":"hello","labels":[null]}`},
+		{"PUT /v1/profile", `{"username":"ana","as":null}`},
+		{"PATCH /v1/profile", `{"bio":null}`},
+		{"PATCH /v1/profile", `null`},
+		{"POST /v1/identities", `{"name":"work","secret":null}`},
+		{"POST /v1/writes/prepare", `{"key":"ab","purge":{"all":true,"until":null}}`},
 	} {
 		request(t, c, test.line, test.body, nil).expect(t, test, http.StatusBadRequest)
 	}

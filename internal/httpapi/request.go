@@ -21,7 +21,7 @@ const maxBodyBytes = 64 << 10
 
 var errNotUTF8 = api.Errorf(api.ErrInvalid, "the text is not valid UTF-8")
 
-// ReadBody decodes a request's JSON body. It refuses unknown fields, so that a misspelt "as"
+// ReadBody decodes a request's JSON body. It refuses unknown fields and null, so that a misspelt or unset "as"
 // cannot publish under the wrong identity.
 func ReadBody[Body any](r *http.Request) (Body, error) {
 	var body Body
@@ -29,8 +29,6 @@ func ReadBody[Body any](r *http.Request) (Body, error) {
 	switch {
 	case err != nil:
 		return body, err
-	case hasEmptyName(data):
-		return body, errEmptyName
 	case !utf8.Valid(data) || hasLoneSurrogate(data):
 		// encoding/json would put U+FFFD there, and the author would sign what they never wrote.
 		return body, errNotUTF8
@@ -43,7 +41,11 @@ func ReadBody[Body any](r *http.Request) (Body, error) {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return body, api.Errorf(api.ErrInvalid, "the body goes on after its JSON object")
 	}
-	return body, nil
+	var untyped any
+	if err := json.Unmarshal(data, &untyped); err != nil {
+		return body, explainJSON(err)
+	}
+	return body, checkSet("body", untyped)
 }
 
 func readBytes(r *http.Request) ([]byte, error) {

@@ -58,7 +58,11 @@ func (c *Client) ChangeProfile(ctx context.Context, change api.ProfileChange) (a
 	return Call[api.ProfileReceipt](ctx, c, http.MethodPatch, "/v1/profile", change)
 }
 
+// checkChange also keeps a payload that is to be cleared from being sent as null.
 func checkChange(change *api.ProfileChange) error {
+	if change.Payload != nil {
+		change.Payload = new(orEmpty(*change.Payload))
+	}
 	texts := []string{change.As}
 	for _, field := range []*string{change.Username, change.DisplayName, change.Bio} {
 		if field != nil {
@@ -79,6 +83,7 @@ func (c *Client) Prepare(ctx context.Context, write api.Write) (api.Prepared, er
 	if write.Post != nil {
 		err = checkUTF8(write.Post.Text, write.Post.RequestID)
 	} else if write.Profile != nil {
+		write.Profile = new(*write.Profile)
 		err = checkChange(write.Profile)
 	}
 	if err != nil {
