@@ -25,11 +25,18 @@ func (cfg Config) listenForGateway() (net.Listener, error) {
 	if cfg.Gateway == "" {
 		return nil, nil
 	}
+	if _, err := cfg.gatewaySites(); err != nil {
+		return nil, err
+	}
 	listener, err := net.Listen("tcp", cfg.Gateway)
 	if err != nil {
 		return nil, fmt.Errorf("cannot serve the gateway: %w", err)
 	}
 	return listener, nil
+}
+
+func (cfg Config) gatewaySites() (gateway.Sites, error) {
+	return gateway.ParseSites(cfg.GatewayOrigins, append([]string{cfg.Gateway}, cfg.GatewayHosts...))
 }
 
 // startGateway gives strangers a second peer, with a key, a store and an outbox of its own.
@@ -43,10 +50,13 @@ func (p *Peer) startGateway(ctx context.Context, host Config, listener net.Liste
 	if err != nil {
 		return fmt.Errorf("the gateway: %w", err)
 	}
+	sites, _ := host.gatewaySites() // listenForGateway has checked them
 	if p.node.Rules().Closed {
-		log.Warn("whoever reaches the gateway can read and write in this closed network", "gateway", listener.Addr())
+		log.Warn("any program that the gateway answers can read and write in this closed network", "gateway", listener.Addr())
+	} else {
+		sites.Any = len(host.GatewayOrigins)+len(host.GatewayHosts) == 0
 	}
-	server := gateway.Serve(listener, guests, log)
+	server := gateway.Serve(listener, guests, sites, log)
 	p.gatewayAddr = listener.Addr().(*net.TCPAddr).AddrPort()
 	p.closeGateway = sync.OnceValue(func() error { return errors.Join(server.Close(), guests.Close()) })
 	return nil

@@ -54,6 +54,10 @@ type Config struct {
 	Advertise string
 	// Gateway, if set, is the TCP HOST:PORT at which anyone, such as a browser, may read and send writes that they sign.
 	Gateway string
+	// GatewayOrigins, such as "https://app.example", are the only web pages that a closed network's gateway answers.
+	// GatewayHosts are the names and addresses under which it does, besides Gateway's own and, on this machine, localhost.
+	// An open network's gateway answers all, unless either is set.
+	GatewayOrigins, GatewayHosts []string
 
 	// Rate, such as "30/1m", and Work become the rules of a network that the peer founds.
 	// Otherwise they may be left unset, and must agree with the network's if they are not.

@@ -111,3 +111,40 @@ func TestAFoundersGatewayJoinsAClosedNetworkAndOutlastsAMove(t *testing.T) {
 	moved.startNode(flags...)
 	moved.awaitGateway()
 }
+
+func TestAClosedNetworksGatewayAnswersOnlyTheSitesThatAreNamed(t *testing.T) {
+	t.Parallel()
+	host := newUser(t, t.TempDir())
+	flags := []string{"--closed", "--work", "0", "--gateway", "127.0.0.1:0"}
+	expect := func(status int, header, value string) (allowedOrigin string) {
+		t.Helper()
+		address := "http://" + host.awaitGateway().Address() + "/v1/search?q=the"
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, address, nil)
+		check(t, err)
+		if request.Header.Set(header, value); header == "Host" {
+			request.Host = value
+		}
+		response, err := http.DefaultClient.Do(request)
+		check(t, err)
+		check(t, response.Body.Close())
+		if response.StatusCode != status {
+			t.Errorf("%s: %s gets %s", header, value, response.Status)
+		}
+		return response.Header.Get("Access-Control-Allow-Origin")
+	}
+	node := host.startNode(flags...)
+	expect(http.StatusForbidden, "Origin", "https://app.example")
+	expect(http.StatusForbidden, "Host", "gateway.example")
+	expect(http.StatusForbidden, "Sec-Fetch-Site", "cross-site")
+	stopCleanly(t, node, syscall.SIGTERM)
+
+	host.run(2, "https://app.example", onLoopback(append(flags, "--gateway-origin", "app.example")...)...)
+	host.startNode(append(flags, "--gateway-origin", "https://App.example:443/", "--gateway-host", "gateway.example")...)
+	if allowed := expect(http.StatusOK, "Origin", "https://app.example"); allowed != "*" {
+		t.Errorf("the named page may not read the reply: %q", allowed)
+	}
+	expect(http.StatusOK, "Host", "gateway.example:8443")
+	expect(http.StatusForbidden, "Origin", "https://app.example:8443")
+	expect(http.StatusForbidden, "Origin", "null")
+	expect(http.StatusForbidden, "Host", "rebound.example")
+}

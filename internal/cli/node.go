@@ -56,6 +56,10 @@ Restarted on the same folder it is the same peer, and finds the network from the
 	flags.StringVar(&f.api, "api", defaultAPI, "the `HOST:PORT` of the HTTP API and the web page; port 0 picks one")
 	flags.StringVar(&f.config.Gateway, "gateway", "",
 		"let anyone's browser or app read, and write with its own key, at this TCP `HOST:PORT`")
+	flags.StringSliceVar(&f.config.GatewayOrigins, "gateway-origin", nil,
+		"answer only web pages of this `origin`, such as https://app.example (default: any, but none in a closed network)")
+	flags.StringSliceVar(&f.config.GatewayHosts, "gateway-host", nil,
+		"a `name` or address by which callers reach the gateway of a closed network")
 	flags.StringArrayVar(&f.config.Join, "join", nil,
 		"join the peers at `HOST:PORT,...`, or by an invitation; - reads that from standard input")
 	flags.BoolVar(&f.config.Closed, "closed", false, "found a network that answers only those with an invitation")

@@ -1,4 +1,4 @@
-// Package gateway serves a peer's reads and app-signed writes to anyone, such as a browser on any origin.
+// Package gateway serves a peer's reads and app-signed writes to callers that have no token, such as browsers.
 //
 // It is meant for a peer of its own, which has no identities and no mutes to give away.
 package gateway
@@ -43,10 +43,10 @@ type Server struct {
 }
 
 // Serve runs a gateway until Close, which also closes the listener.
-func Serve(listener net.Listener, peer api.Peer, log *slog.Logger) *Server {
+func Serve(listener net.Listener, peer api.Peer, sites Sites, log *slog.Logger) *Server {
 	streams, stopStreams := context.WithCancel(context.Background())
 	s := &Server{stopStreams: stopStreams, served: make(chan error, 1), http: &http.Server{
-		Handler:        handler(streams, peer, log),
+		Handler:        handler(streams, peer, sites, log),
 		ReadTimeout:    readTimeout,
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
@@ -71,18 +71,22 @@ func (s *Server) Close() error {
 	return nil
 }
 
-func handler(streams context.Context, peer api.Peer, log *slog.Logger) http.Handler {
+func handler(streams context.Context, peer api.Peer, sites Sites, log *slog.Logger) http.Handler {
 	status := func(r *http.Request) (int, any, error) {
 		status, err := peer.Status(r.Context())
 		return http.StatusOK, Status{Ready: status.Ready, Network: status.Network, Rate: status.Rate}, err
 	}
 	config := httpapi.Config{Peer: newThrifty(peer), Routes: map[string]httpapi.Route{"GET /v1/status": status}, Log: log}
-	return forAnyOrigin(httpapi.Public(streams, config, newCallers().admit))
+	return forSites(sites, httpapi.Public(streams, config, newCallers().admit))
 }
 
-// forAnyOrigin is all of CORS for an API that has neither cookies nor tokens.
-func forAnyOrigin(next http.Handler) http.Handler {
+// forSites refuses all others, and is all of CORS for an API that has neither cookies nor tokens.
+func forSites(sites Sites, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := sites.check(r); err != nil {
+			httpapi.WriteError(w, err)
+			return
+		}
 		header := w.Header()
 		header.Set("Access-Control-Allow-Origin", "*")
 		header.Set("Access-Control-Expose-Headers", "Retry-After")

@@ -199,10 +199,16 @@ func outlastingEOF(request context.Context) (context.Context, context.CancelFunc
 
 // fail sends err and returns its status. It logs the route alone, since paths hold users' text.
 func (h *handler) fail(w http.ResponseWriter, r *http.Request, err error) int {
-	status, body := EncodeError(err)
+	status := WriteError(w, err)
 	if status == http.StatusInternalServerError {
 		h.Log.Error("request failed", "route", r.Pattern, "error", err)
 	}
+	return status
+}
+
+// WriteError sends err as the API does, and returns its status.
+func WriteError(w http.ResponseWriter, err error) int {
+	status, body := EncodeError(err)
 	if body.Error.RetryAfter > 0 {
 		w.Header().Set("Retry-After", strconv.Itoa(body.Error.RetryAfter))
 	}

@@ -14,8 +14,9 @@ import (
 )
 
 // startGateway runs a closed network of three peers, and returns the address of the last one's gateway.
-func startGateway(t *testing.T) string {
+func startGateway(t *testing.T, sites ...string) string {
 	config := murmur.Config{Listen: "127.0.0.1:0", Closed: true, Work: new(2), Gateway: "127.0.0.1:0"}
+	config.GatewayOrigins = sites
 	var peer *murmur.Peer
 	for range 3 {
 		var err error
@@ -34,12 +35,16 @@ func startGateway(t *testing.T) string {
 	return fmt.Sprint("http://", peer.GatewayAddr())
 }
 
-// openChirp serves the example app from an origin of its own, which thus has a key of its own.
-func openChirp(t *testing.T, gateway string) *tab {
+// serveChirp serves the example app from an origin of its own, which thus has a key of its own.
+func serveChirp(t *testing.T) (origin string) {
 	site := httptest.NewServer(http.FileServer(http.Dir("../..")))
 	t.Cleanup(site.Close)
 	origins.Store(site.URL+"/", true)
-	p := open(t, site.URL+"/examples/chirp-web/?gateway="+gateway)
+	return site.URL
+}
+
+func openChirp(t *testing.T, site, gateway string) *tab {
+	p := open(t, site+"/examples/chirp-web/?gateway="+gateway)
 	p.sees("#notice", "Nothing here yet")
 	return p
 }
@@ -52,17 +57,18 @@ func (p *tab) submit(form, text string) {
 
 func TestTheExampleAppShowsAThreadThroughAGateway(t *testing.T) {
 	findBrowser(t)
-	gateway := startGateway(t)
+	anns, bobs := serveChirp(t), serveChirp(t)
+	gateway := startGateway(t, anns, bobs)
 	const first, reply, answer = "#posts > li", "#posts > li > ol > li", "#posts > li > ol > li > ol > li"
 	const markup = `By the <img src=x onerror="throw 1"> weir`
 
-	ann := openChirp(t, gateway)
+	ann := openChirp(t, anns, gateway)
 	ann.submit("#name", "ann")
 	ann.sees("#notice", "Your name is saved")
 	ann.submit("#write", "Has the kingfisher come back?")
 	ann.sees(first+" > .text", "kingfisher")
 
-	bob := openChirp(t, gateway)
+	bob := openChirp(t, bobs, gateway)
 	bob.submit("#search", "site:nowhere")
 	bob.sees("#notice", "no site: operator")
 	bob.submit("#search", "KINGFISHER")
