@@ -119,6 +119,9 @@ func Read(path string, options Options, yield func(Record) error) error {
 	if options.Zone == nil {
 		options.Zone = time.UTC
 	}
+	if options.Warn == nil {
+		options.Warn = func(string) {}
+	}
 	r := &reader{Options: options, yield: yield}
 	return r.readPath(path)
 }
@@ -128,14 +131,20 @@ type reader struct {
 	Options
 	yield func(Record) error
 	// archive holds the file being read, and so the files that say more about it.
-	archive     container
-	account     *twitterAccount // nil until the first tweet
-	tweetFiles  []string        // those that have been read
-	actor       *mastodonActor  // nil until the first activity
-	glitch      bool            // the outbox is from glitch-soc
-	metaPrivate bool            // the export shows that its account at Threads or Instagram is private
-	meanings    map[string]meaning
-	zones       map[string]*time.Location
+	// around goes one folder deeper, where Meta may have put the profile.
+	archive, around container
+	// folder is where that is on the disk, unless it is packed. files are the base names of all that have been begun.
+	folder string
+	files  []string
+	// privateProfiles has the keys of the accounts that an export of Meta shows to be private. It is nil until needed.
+	privateProfiles map[string]bool
+
+	account    *twitterAccount // nil until the first tweet
+	tweetFiles []string        // those that have been read
+	actor      *mastodonActor  // nil until the first activity
+	glitch     bool            // the outbox is from glitch-soc
+	meanings   map[string]meaning
+	zones      map[string]*time.Location
 }
 
 // A draft is a record as its format gives it, before the checks that all formats share.

@@ -32,7 +32,8 @@ func (r *reader) readPath(name string) error {
 	case err != nil:
 		return err
 	case info.IsDir():
-		return r.readArchive(name, folder(os.DirFS(name), archiveDepth))
+		r.folder = name
+		return r.readArchive(name, func(depth int) container { return folder(os.DirFS(name), depth) })
 	case !info.Mode().IsRegular():
 		return fmt.Errorf("%s is not a regular file: an import reads its input twice, so save it first", name)
 	}
@@ -45,9 +46,11 @@ func (r *reader) readPath(name string) error {
 		case bytes.HasPrefix(head, []byte("PK\x03\x04")):
 			return r.readZip(name)
 		case len(head) > tarMagicAt && bytes.HasPrefix(head[tarMagicAt:], []byte("ustar")) && bytes.Contains(head, []byte{0}):
-			return r.readArchive(name, tarFile(name))
+			return r.readArchive(name, func(depth int) container { return tarFile(name, depth) })
 		}
-		r.archive = folder(os.DirFS(filepath.Dir(name)), 1)
+		r.folder = filepath.Dir(name)
+		r.archive = folder(os.DirFS(r.folder), 1)
+		r.around = r.archive
 		if err := r.readFile(name, content); err != nil {
 			return err
 		}
@@ -88,11 +91,11 @@ func (r *reader) readZip(name string) error {
 			return fmt.Errorf("%s is a spreadsheet: save it as CSV in UTF-8", name)
 		}
 	}
-	return r.readArchive(name, folder(files, archiveDepth))
+	return r.readArchive(name, func(depth int) container { return folder(files, depth) })
 }
 
-func (r *reader) readArchive(name string, archive container) error {
-	r.archive = archive
+func (r *reader) readArchive(name string, downTo func(depth int) container) error {
+	r.archive, r.around = downTo(archiveDepth), downTo(archiveDepth+1)
 	found, err := r.readMembers(name, postFiles)
 	if err == nil && !found {
 		found, err = r.readMeta(name)
@@ -143,7 +146,7 @@ func folder(files fs.FS, depth int) container {
 	}
 }
 
-func tarFile(name string) container {
+func tarFile(name string, depth int) container {
 	return func(wanted *regexp.Regexp, visit func(string, io.Reader) error) error {
 		return withContent(name, func(content *bufio.Reader) error {
 			for members := tar.NewReader(content); ; {
@@ -158,7 +161,8 @@ func tarFile(name string) container {
 					return damaged(name, err)
 				}
 				member := path.Clean(header.Name)
-				if header.Typeflag != tar.TypeReg || strings.Count(member, "/") >= archiveDepth || !wanted.MatchString(path.Base(member)) {
+				tooDeep := strings.Count(member, "/") >= depth
+				if header.Typeflag != tar.TypeReg || tooDeep || !wanted.MatchString(path.Base(member)) {
 					continue
 				}
 				if err := visit(member, members); err != nil {

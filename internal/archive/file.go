@@ -79,6 +79,7 @@ func (f *textFile) failAt(line int, cause error) error {
 
 // readFile tells a file's format from how it starts, and from its name where that is not enough.
 func (r *reader) readFile(name string, content io.Reader) error {
+	r.files = append(r.files, filepath.Base(name))
 	f := newTextFile(name, content)
 	head, err := f.head()
 	if err != nil {

@@ -2,72 +2,17 @@ package archive
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
-	"path"
 	"regexp"
 	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/unicode/norm"
-
-	"github.com/murmur-search/murmur/internal/text"
 )
 
 // These name the list of posts in a file that is not just that list.
 const threadsKey, reelsKey, facebookKey = "text_post_app_text_posts", "ig_reels_media", "status_updates_v2"
-
-// metaServices may share one export. Each has its own audience, so only the first that is there is read.
-var metaServices = []struct {
-	name  string
-	files *regexp.Regexp
-	// profileKey names its account in a personal_information.json.
-	profileKey string
-}{
-	{"Threads", regexp.MustCompile(`^threads_and_replies\.json$`), "text_post_app_text_post_app_profile"},
-	{"Instagram", regexp.MustCompile(`^(posts_\d+|reels)\.json$`), "profile_user"},
-	{"Facebook", regexp.MustCompile(`^your_posts(__check_ins__photos_and_videos)?_\d+\.json$`), ""},
-}
-
-var profileFiles = regexp.MustCompile(`^personal_information\.json$`)
-
-func (r *reader) readMeta(name string) (found bool, err error) {
-	for _, service := range metaServices {
-		if found {
-			err = r.archive(service.files, func(member string, _ io.Reader) error {
-				if r.Warn != nil {
-					r.Warn(fmt.Sprintf("the posts of %s are not read. To import them too, unpack the export and name %s.",
-						service.name, text.Printable(path.Dir(member))))
-				}
-				return nil
-			})
-		} else if r.metaPrivate, err = r.isPrivateAt(service.profileKey); err == nil {
-			found, err = r.readMembers(name, service.files)
-		}
-		if err != nil {
-			break
-		}
-	}
-	return found, err
-}
-
-// isPrivateAt is false also where the export lacks the profile, or is in another language than English.
-func (r *reader) isPrivateAt(profileKey string) (private bool, err error) {
-	err = r.archive(profileFiles, func(name string, content io.Reader) error {
-		var profiles json.RawMessage
-		if err := json.NewDecoder(newTextFile(name, content)).Decode(&profiles); err != nil {
-			return damaged(name, err)
-		}
-		for _, setting := range cellNamed(cellsOf(profiles), profileKey).at("", "string_map_data").members() {
-			private = private || plainName(setting.name) == "privateaccount" && isYes(setting.at("value").value)
-		}
-		return nil
-	})
-	return private, err
-}
 
 const maybePrivateProfile = "an export of Threads or Instagram does not show whether the account was private"
 
@@ -116,8 +61,8 @@ func (r *reader) fromFacebook(cells []cell) draft {
 
 // fromMeta takes the text and time of a post from its first medium, unless it has its own.
 func (r *reader) fromMeta(cells []cell) draft {
-	if r.metaPrivate {
-		return draft{leftOut: NotPublic}
+	if private, err := r.isOfPrivateAccount(r.files[len(r.files)-1]); private || err != nil {
+		return draft{leftOut: NotPublic, fatal: err}
 	}
 	own := func(name string) string {
 		return cmp.Or(cellNamed(cells, name).value, cellNamed(cells, "media").at("", name).value)

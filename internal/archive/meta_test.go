@@ -2,6 +2,8 @@ package archive
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -73,8 +75,50 @@ func TestWholeExportsOfMetaAreRead(t *testing.T) {
 		`{"text_post_app_text_posts": [` + post("thread") + "]}"
 	var warning string
 	got := summarise(pack(t, files)[1], Options{Warn: func(w string) { warning = w }})
-	if !slices.Equal(got, []string{at + "thread"}) || !strings.Contains(warning, "name your_instagram_activity/media") {
+	if !slices.Equal(got, []string{at + "thread"}) || !strings.HasSuffix(warning, "account is private.") {
 		t.Errorf("with Threads it gives %q, and warns %q", got, warning)
+	}
+	files[profile] = strings.Replace(files[profile], "True", "False", 1)
+	summarise(pack(t, files)[1], Options{Warn: func(w string) { warning = w }})
+	if !strings.Contains(warning, "name your_instagram_activity/media") {
+		t.Errorf("of a public account it warns %q", warning)
+	}
+}
+
+const instagramPosts = `[{"media": [{"creation_timestamp": 1700000007, "title": "for family"}]}]`
+
+func TestAPrivateAccountStaysSoWhicheverPartOfItsExportIsNamed(t *testing.T) {
+	const private = `{"profile_user": [{"string_map_data": {"Private Account": {"value": "True"}}}]}`
+	for posts, profile := range map[string]string{
+		"your_instagram_activity/media": "personal_information/personal_information",
+		"export/content":                "export/personal_information/personal_information",
+		"content":                       "account_information",
+	} {
+		files := map[string]string{posts + "/posts_1.json": instagramPosts, profile + "/personal_information.json": private}
+		files[posts+"/renamed.json"] = instagramPosts
+		paths := pack(t, files)
+		inner, link := filepath.Join(paths[0], posts), filepath.Join(t.TempDir(), "link")
+		if os.Symlink(inner, link) == nil {
+			paths = append(paths, link)
+		}
+		t.Chdir(inner)
+		for _, path := range append(paths, inner, "..", ".", "posts_1.json", "renamed.json") {
+			if got := summarise(path, Options{}); !slices.Equal(got, []string{"not public"}) {
+				t.Errorf("%s of %s gives %q", path, posts, got)
+			}
+		}
+	}
+}
+
+func TestFilesOfMetaThatAreNotReadAreNamed(t *testing.T) {
+	files := map[string]string{"posts_1.json": instagramPosts, "posts_2.json": instagramPosts, "posts.json": "[]"}
+	export := pack(t, files)
+	for path, unread := range map[string]string{export[1]: "posts.json", export[0] + "/posts_1.json": "posts_2.json"} {
+		var warnings string
+		summarise(path, Options{Warn: func(w string) { warnings += w }})
+		if !strings.Contains(warnings, unread) || strings.Contains(warnings, "posts_1") {
+			t.Errorf("%s warns %q", path, warnings)
+		}
 	}
 }
 

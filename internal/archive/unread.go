@@ -21,8 +21,8 @@ var (
 
 // warnOfUnread names the files that the archive should have and lacks, and those of its posts that were passed over.
 func (r *reader) warnOfUnread() error {
-	if r.Warn == nil || len(r.tweetFiles) == 0 {
-		return nil
+	if len(r.tweetFiles) == 0 {
+		return r.warnOfUnreadMeta()
 	}
 	expected, present := map[string]bool{}, map[string]bool{}
 	var unread []string
