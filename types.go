@@ -66,6 +66,8 @@ type (
 	Mutes = api.Mutes
 	// MuteList is the keys that one member's published list hides.
 	MuteList = api.MuteList
+	// MuteListChange is one publishing or withdrawal of such a list.
+	MuteListChange = api.MuteListChange
 	// MuteListReceipt is the outcome of publishing or withdrawing such a list.
 	MuteListReceipt = api.MuteListReceipt
 	// Status is a peer's account of itself.

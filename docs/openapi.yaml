@@ -438,7 +438,7 @@ paths:
       - $ref: "#/components/parameters/me"
     put:
       operationId: publishMutes
-      summary: Make the keys that an identity has muted its public list
+      summary: Put the keys that an identity has muted on its public list, and take off those that it has unmuted
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MuteListReceipt"}}}}
         "202": {description: Pending, content: {application/json: {schema: {$ref: "#/components/schemas/MuteListReceipt"}}}}
@@ -447,6 +447,49 @@ paths:
     delete:
       operationId: withdrawMutes
       summary: Delete an identity's public list
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MuteListReceipt"}}}}
+        "202": {description: Pending, content: {application/json: {schema: {$ref: "#/components/schemas/MuteListReceipt"}}}}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/mute-list-changes:
+    post:
+      operationId: beginMuteListChange
+      summary: Fix the keys of a change of an identity's public list, and stop its earlier change
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [public]
+              additionalProperties: false
+              properties:
+                public: {type: boolean, description: False withdraws the list.}
+                as: {type: string}
+      responses:
+        "201":
+          description: The change, of which nothing is published yet
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, key, public]
+                properties:
+                  id: {type: string}
+                  key: {type: string}
+                  public: {type: boolean}
+                  muted: {type: array, items: {type: string}, description: The keys that go on the list}
+                  unmuted: {type: array, items: {type: string}, description: The keys that come off}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/mute-list-changes/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: makeMuteListChange
+      summary: Carry out a change, or go on with it after a 429. 409 once it has been stopped.
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MuteListReceipt"}}}}
         "202": {description: Pending, content: {application/json: {schema: {$ref: "#/components/schemas/MuteListReceipt"}}}}
@@ -685,6 +728,7 @@ components:
         signatures: {type: array, items: {type: string, format: byte}, description: "The caller adds an Ed25519 signature of each message, in order."}
         request_id: {type: string}
         base: {type: integer, minimum: 0, description: The version whose other fields a profile keeps. The write gets a 409 if that is no longer the newest.}
+        mute_list_change: {type: string, description: "The id of a change of a list of mutes, which the app may add. The write gets a 409 if that has been stopped."}
 
     Outcome:
       type: object

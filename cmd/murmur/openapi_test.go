@@ -131,6 +131,10 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	call(200, "GET", "/v1/people?q=s&as=warden&unmuted=true", "")
 	call(200, "DELETE", "/v1/followed-mutes/"+warden, "")
 	call(200, "DELETE", "/v1/published-mutes?as=warden", "")
+	change := call(201, "POST", "/v1/mute-list-changes", `{"as": "warden", "public": false}`).ID
+	call(200, "POST", "/v1/mute-list-changes/"+change, "")
+	call(201, "POST", "/v1/mute-list-changes", `{"as": "warden", "public": true}`)
+	call(409, "POST", "/v1/mute-list-changes/"+change, "")
 	call(200, "GET", "/v1/peers", "")
 	call(200, "POST", "/v1/invitations", `{}`)
 	call(400, "POST", "/v1/invitations", `{"addresses": ["no port"]}`)

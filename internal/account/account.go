@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/network"
@@ -36,11 +37,12 @@ type Account struct {
 	reader    *search.Reader
 	publisher *publish.Publisher
 
-	keyring   *keyring
-	delegates delegates
-	purges    purges
-	muted     mutedKeys
-	listReads listReads
+	keyring     *keyring
+	delegates   delegates
+	purges      purges
+	muted       mutedKeys
+	listReads   listReads
+	listChanges listChanges
 	// lastVersion keeps apart the profiles that are signed here at the same moment.
 	lastVersion atomic.Uint64
 
@@ -57,8 +59,9 @@ func Open(cfg Config) (*Account, error) {
 	}
 	a := &Account{
 		store: cfg.Store, rules: cfg.Rules, clock: cfg.Clock, keyring: keyring,
-		delegates: delegates{store: cfg.Store, network: cfg.Rules.ID(), seed: cfg.PeerSeed},
-		listReads: listReads{began: map[posting.Key]time.Time{}},
+		delegates:   delegates{store: cfg.Store, network: cfg.Rules.ID(), seed: cfg.PeerSeed},
+		listReads:   listReads{began: map[posting.Key]time.Time{}},
+		listChanges: listChanges{latest: map[posting.Key]*api.MuteListChange{}},
 	}
 	a.ctx = a.chores.Open()
 	if err := publish.ResumeTime(a.store, a.clock); err != nil {

@@ -60,7 +60,13 @@ func (a *Account) RemoveProfile(ctx context.Context, as string) (api.ProfileRece
 // Submit makes a write that Prepare gave and the app has signed. It is safe to repeat.
 func (a *Account) Submit(ctx context.Context, signed api.Prepared) (api.Outcome, error) {
 	ctx = publish.Asked(ctx)
-	return unlessStalled(a, func() (api.Outcome, error) { return a.submit(ctx, signed) })
+	submit := func(ctx context.Context) (api.Outcome, error) { return a.submit(ctx, signed) }
+	return unlessStalled(a, func() (api.Outcome, error) {
+		if signed.MuteListChange != "" {
+			return inListChange(ctx, a, signed.MuteListChange, submit)
+		}
+		return submit(ctx)
+	})
 }
 
 // DeletePosts deletes all of an identity's posts, or those of one import. It returns once that is done, or after 2 s.

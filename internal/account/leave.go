@@ -29,6 +29,9 @@ func (a *Account) removeIdentity(ctx context.Context, name string) error {
 		if last && (a.publisher.Writing(author) || a.purges.any(author, func(p *purge) bool { return p.Stage == running })) {
 			return errStillWriting(name)
 		}
+		if err := a.storeHandedMutes(); err != nil {
+			return err
+		}
 		err := a.store.Update(func(w store.Writer) error {
 			if err := w.Delete(store.Identities, []byte(name)); err != nil || !last {
 				return err

@@ -34,10 +34,18 @@ func (s keySet) with(key posting.Key, member bool) keySet {
 	return s
 }
 
+func (s keySet) inHex() []string {
+	keys := make([]string, len(s))
+	for i, key := range s {
+		keys[i] = key.String()
+	}
+	return keys
+}
+
 // mutes are one identity's.
 type mutes struct {
 	Muted keySet `cbor:"1,keyasint,omitempty"`
-	// Follows are the publishers of its lists, and Spared the keys on those that it has unmuted.
+	// Follows are the publishers of its lists, and Spared the keys that it has unmuted.
 	Follows keySet `cbor:"2,keyasint,omitempty"`
 	Spared  keySet `cbor:"3,keyasint,omitempty"`
 }
@@ -47,6 +55,8 @@ type muteBook struct {
 	ByOwner map[posting.Key]mutes `cbor:"1,keyasint"`
 	// Lists has what each followed publisher had listed when it was last read.
 	Lists map[posting.Key]keySet `cbor:"2,keyasint"`
+	// unstored says that the store still has some identity's mutes under another key than its own.
+	unstored bool
 }
 
 func newMuteBook() *muteBook {
@@ -73,7 +83,11 @@ func (b *muteBook) heeds(owner, key posting.Key) bool {
 
 func (b *muteBook) setMuted(owner, key posting.Key, muted bool) {
 	m := b.ByOwner[owner]
-	m.Muted, m.Spared = m.Muted.with(key, muted), m.Spared.with(key, !muted && b.lists(owner, key))
+	m.Muted, m.Spared = m.Muted.with(key, muted), m.Spared.with(key, !muted)
+	if len(m.Spared) > maxMuted { // an unmute is never refused, so those that overrule no list make room
+		idle := func(old posting.Key) bool { return old != key && !b.lists(owner, old) }
+		m.Spared = slices.DeleteFunc(slices.Clone(m.Spared), idle)
+	}
 	b.ByOwner[owner] = m
 }
 
@@ -83,10 +97,10 @@ func (b *muteBook) setFollowed(owner, publisher posting.Key, followed bool) {
 	b.ByOwner[owner] = m
 }
 
-// handOn gives a default identity what was muted before it was made.
-func (b *muteBook) handOn(owner posting.Key) {
-	early, own := b.ByOwner[posting.Key{}], b.ByOwner[owner]
-	delete(b.ByOwner, posting.Key{})
+// handOn gives an identity the mutes that were kept for it under another key.
+func (b *muteBook) handOn(from, owner posting.Key) {
+	early, own := b.ByOwner[from], b.ByOwner[owner]
+	delete(b.ByOwner, from)
 	b.ByOwner[owner] = mutes{
 		Muted:   setOf(early.Muted, own.Muted),
 		Follows: setOf(early.Follows, own.Follows),
@@ -98,7 +112,7 @@ func (b *muteBook) handOn(owner posting.Key) {
 func (b *muteBook) tidy() {
 	var followed keySet
 	for owner, m := range b.ByOwner {
-		if followed = setOf(followed, m.Follows); len(m.Muted)+len(m.Follows) == 0 {
+		if followed = setOf(followed, m.Follows); len(m.Muted)+len(m.Follows)+len(m.Spared) == 0 {
 			delete(b.ByOwner, owner)
 		}
 	}

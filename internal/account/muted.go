@@ -36,6 +36,7 @@ func (a *Account) loadMutes() error {
 		}
 		return nil
 	})
+	a.moveMutesOfHexNames(book)
 	a.muted.changing = make(chan struct{}, 1)
 	a.muted.book.Store(book)
 	if err == nil && len(shared) > 0 {
@@ -58,7 +59,8 @@ func (a *Account) muteBook() *muteBook {
 		return book
 	}
 	handed := book.clone()
-	handed.handOn(owner)
+	handed.handOn(posting.Key{}, owner)
+	handed.unstored = true
 	a.muted.book.CompareAndSwap(book, handed) // the next change stores it
 	return handed
 }
@@ -91,7 +93,7 @@ func (a *Account) changeMutes(change func(*muteBook) error) error {
 
 // Viewer returns the key that searches and mutes: a local identity's, or any that is given as such.
 func (a *Account) Viewer(as string) (posting.Key, error) {
-	if key, err := posting.ParseKey(as); err == nil {
+	if key, err := posting.ParseKey(as); err == nil && !a.keyring.has(as) {
 		return key, nil
 	}
 	return a.keyring.keyOf(as)
@@ -145,14 +147,19 @@ func (a *Account) Mutes(_ context.Context, as string) (api.Mutes, error) {
 		return api.Mutes{}, err
 	}
 	book := a.muteBook()
-	all := api.Mutes{Keys: []string{}, Follows: []api.MuteList{}}
-	for _, key := range book.ByOwner[owner].Muted {
-		all.Keys = append(all.Keys, key.String())
-	}
+	all := api.Mutes{Keys: book.ByOwner[owner].Muted.inHex(), Follows: []api.MuteList{}}
 	for _, publisher := range book.ByOwner[owner].Follows {
 		all.Follows = append(all.Follows, book.listFor(owner, publisher))
 	}
 	return all, nil
+}
+
+// storeHandedMutes comes before an identity loses a name, which may be all that ties it to its mutes on the disk.
+func (a *Account) storeHandedMutes() error {
+	if !a.muteBook().unstored {
+		return nil
+	}
+	return a.changeMutes(func(*muteBook) error { return nil })
 }
 
 // forgetMutes is for an identity that is being removed.

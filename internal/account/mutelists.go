@@ -59,11 +59,9 @@ func (a *Account) readList(ctx context.Context, publisher posting.Key) (keys key
 	}
 	parts, err := api.ReadMuteList(ctx, find, publisher.String())
 	for _, part := range parts {
-		for _, key := range part.Keys {
-			keys = append(keys, key)
-		}
+		keys = append(keys, part.Keys...)
 	}
-	return setOf(keys[:min(len(keys), api.MaxListedMutes)]), err
+	return setOf(keys), err
 }
 
 func (a *Account) followMutes(ctx context.Context, as, hexKey string, follow bool) (list api.MuteList, err error) {

@@ -114,3 +114,15 @@ func sharedMutes(tx store.Reader) (keys [][]byte) {
 	}
 	return keys
 }
+
+// moveMutesOfHexNames is for a book in which an earlier release took a name of 64 hex digits for a key.
+func (a *Account) moveMutesOfHexNames(book *muteBook) {
+	for _, identity := range a.keyring.list() {
+		name, err := posting.ParseKey(identity.Name)
+		if _, has := book.ByOwner[name]; has && err == nil && !slices.Contains(a.authors(), name) {
+			owner, _ := posting.ParseKey(identity.Key) // the keyring wrote it
+			book.handOn(name, owner)
+			book.unstored = true
+		}
+	}
+}

@@ -2,11 +2,7 @@ package api
 
 import (
 	"context"
-	"encoding/hex"
-	"errors"
-	"maps"
 	"slices"
-	"strings"
 
 	"github.com/murmur-search/murmur/internal/posting"
 )
@@ -30,9 +26,14 @@ type Muting interface {
 	// FollowMutes begins or ends hiding the keys on a publisher's list. To begin it reads the list, and fails with
 	// ErrNotFound if there is none.
 	FollowMutes(ctx context.Context, as, publisher string, follow bool) (MuteList, error)
-	// PublishMutes makes the keys that an identity has muted by now its public list, or else withdraws that.
-	// A long list may meet a RateLimitError, and a repeat goes on from there.
+	// PublishMutes puts the keys that an identity has muted by now on its public list, and takes off those that it has
+	// unmuted on this peer. Or else it withdraws the list. It is BeginMuteListChange and MakeMuteListChange in one.
 	PublishMutes(ctx context.Context, as string, public bool) (MuteListReceipt, error)
+	// BeginMuteListChange fixes the keys of such a change, and stops the identity's earlier one. It publishes nothing.
+	BeginMuteListChange(ctx context.Context, as string, public bool) (*MuteListChange, error)
+	// MakeMuteListChange may meet a RateLimitError, and a repeat goes on from there. It fails with ErrConflict once
+	// a later change has begun, or the peer has restarted.
+	MakeMuteListChange(ctx context.Context, change *MuteListChange) (MuteListReceipt, error)
 
 	// SetMuted and Muted are for the default identity's own mutes.
 	SetMuted(ctx context.Context, key string, muted bool) error
@@ -81,111 +82,19 @@ func partOf(id string, payload []byte) MuteListPart {
 }
 
 // ReadMuteList returns the newest parts of a publisher's list. It fails with ErrUnavailable if some may be missing.
-func ReadMuteList(ctx context.Context, search Searcher, publisher string) (parts []MuteListPart, err error) {
+func ReadMuteList(ctx context.Context, search Searcher, publisher string) ([]MuteListPart, error) {
+	return readParts(ctx, search, publisher, maxParts)
+}
+
+func readParts(ctx context.Context, search Searcher, publisher string, enough int) (parts []MuteListPart, err error) {
 	unread := Errorf(ErrUnavailable, "too few replicas answer to read the list of mutes; try again")
-	posts, err := AllMatches(ctx, search, MuteListLabel+" from:"+publisher, maxParts, unread)
+	posts, err := AllMatches(ctx, search, MuteListLabel+" from:"+publisher, enough, unread)
 	for _, post := range posts {
 		if isPart(post.Text, post.Labels) {
 			parts = append(parts, partOf(post.ID, post.Payload))
 		}
 	}
 	return parts, err
-}
-
-// PublishMutesBy is PublishMutes for the identity as, which has this key. It adds parts before it deletes any,
-// so that followers never lack a key that stays.
-func PublishMutesBy(ctx context.Context, peer Peer, as, key string, public bool) (MuteListReceipt, error) {
-	wanted, err := keysToList(ctx, peer, as, public)
-	if err != nil {
-		return MuteListReceipt{}, err
-	}
-	parts, err := ownParts(ctx, peer, key)
-	if err != nil {
-		return MuteListReceipt{}, err
-	}
-	receipt := MuteListReceipt{Key: key, Listed: len(wanted), State: Saved}
-	kept, stale, lacking := revise(parts, wanted)
-	pending := slices.ContainsFunc(kept, func(part MuteListPart) bool { return part.pending })
-	for payload := range slices.Chunk(lacking, posting.MaxPayload) {
-		made, err := peer.Publish(ctx, Draft{Labels: []string{MuteListLabel}, Payload: payload, As: as})
-		if err != nil {
-			return MuteListReceipt{}, err
-		}
-		pending = pending || made.State == Pending
-	}
-	for _, part := range stale {
-		state, err := peer.Delete(ctx, part.ID, as)
-		if err != nil && !errors.Is(err, ErrNotFound) {
-			return MuteListReceipt{}, err
-		}
-		pending = pending || state == Pending
-	}
-	if pending {
-		receipt.State = Pending
-	}
-	return receipt, nil
-}
-
-func keysToList(ctx context.Context, peer Peer, as string, public bool) (map[posting.Key]bool, error) {
-	if !public {
-		return map[posting.Key]bool{}, nil
-	}
-	mutes, err := peer.Mutes(ctx, as)
-	switch {
-	case err != nil:
-		return nil, err
-	case len(mutes.Keys) == 0: // or a second device would empty the first one's list
-		return nil, Errorf(ErrInvalid, "the identity has muted nobody on this peer. To end its list, withdraw that")
-	case len(mutes.Keys) > MaxListedMutes:
-		return nil, Errorf(ErrInvalid, "a list holds at most %d keys, and %d are muted", MaxListedMutes, len(mutes.Keys))
-	}
-	wanted := map[posting.Key]bool{}
-	for _, hexKey := range mutes.Keys {
-		key, _ := hex.DecodeString(hexKey) // the peer wrote it
-		wanted[posting.Key(key)] = true
-	}
-	return wanted, nil
-}
-
-// ownParts returns a list as it will be once this peer's pending writes are saved.
-func ownParts(ctx context.Context, peer Peer, key string) ([]MuteListPart, error) {
-	writes, err := peer.Pending(ctx) // first, since a post leaves the outbox for the network
-	if err != nil {
-		return nil, err
-	}
-	parts, err := ReadMuteList(ctx, peer.Search, key)
-	for _, write := range writes {
-		id := strings.TrimSuffix(write.ID, RestoredSuffix)
-		parts = slices.DeleteFunc(parts, func(part MuteListPart) bool { return part.ID == id })
-		if write.Key == key && write.Kind == PostWrite && isPart(write.Text, write.Labels) {
-			part := partOf(id, write.Payload)
-			part.pending = true
-			parts = append(parts, part)
-		}
-	}
-	return parts, err
-}
-
-// revise returns the parts that stay, those that must go, and the bytes of the keys that new ones must hold.
-// A part with room takes in new keys by being replaced, so that a list never has many more parts than it needs.
-func revise(parts []MuteListPart, wanted map[posting.Key]bool) (kept, stale []MuteListPart, lacking []byte) {
-	unlisted := maps.Clone(wanted)
-	slices.SortStableFunc(parts, func(a, b MuteListPart) int { return len(b.Keys) - len(a.Keys) })
-	for _, part := range parts {
-		needed := len(part.Keys) == keysPerPart || len(part.Keys) > 0 && len(part.Keys) == len(unlisted)
-		if !needed || slices.ContainsFunc(part.Keys, func(key posting.Key) bool { return !unlisted[key] }) {
-			stale = append(stale, part)
-			continue
-		}
-		kept = append(kept, part)
-		for _, key := range part.Keys {
-			delete(unlisted, key)
-		}
-	}
-	for key := range unlisted {
-		lacking = append(lacking, key[:]...)
-	}
-	return kept, stale, lacking
 }
 
 func (s *signing) own(as string) (string, error) {
@@ -220,10 +129,24 @@ func (s *signing) FollowMutes(ctx context.Context, as, publisher string, follow 
 }
 
 func (s *signing) PublishMutes(ctx context.Context, as string, public bool) (MuteListReceipt, error) {
-	if _, err := s.own(as); err != nil {
-		return MuteListReceipt{}, err
+	return PublishMutesBy(ctx, s, as, public)
+}
+
+func (s *signing) BeginMuteListChange(ctx context.Context, as string, public bool) (*MuteListChange, error) {
+	as, err := s.own(as)
+	if err != nil {
+		return nil, err
 	}
-	return PublishMutesBy(ctx, s, "", s.key, public)
+	return s.Peer.BeginMuteListChange(ctx, as, public)
+}
+
+func (s *signing) MakeMuteListChange(ctx context.Context, change *MuteListChange) (MuteListReceipt, error) {
+	if change.Key != s.key {
+		return MuteListReceipt{}, errOwnKey
+	}
+	within := *s
+	within.muteListChange = change.ID
+	return change.Make(ctx, &within)
 }
 
 func (s *signing) SetMuted(ctx context.Context, key string, muted bool) error {

@@ -32,6 +32,8 @@ type Prepared struct {
 	RequestID  string   `json:"request_id,omitempty"`
 	// Base is the version whose other fields a profile keeps. Submit fails with ErrConflict if that is no longer the newest.
 	Base *uint64 `json:"base,omitempty"`
+	// MuteListChange, if the app sets it, is the ID of one. Submit fails with ErrConflict if that has been stopped.
+	MuteListChange string `json:"mute_list_change,omitempty"`
 }
 
 // Outcome is what came of a submitted write. Post and Profile are set for a write of their kind.
@@ -57,6 +59,8 @@ type signing struct {
 	Peer
 	signer crypto.Signer
 	key    string
+	// muteListChange is that of all its writes.
+	muteListChange string
 }
 
 var errOwnKey = Errorf(ErrInvalid, "with a key of your own there is no other identity, and no secret on the peer")
@@ -138,5 +142,6 @@ func (s *signing) signAndSubmit(ctx context.Context, prepared Prepared) (Outcome
 		}
 		prepared.Signatures = append(prepared.Signatures, signature)
 	}
+	prepared.MuteListChange = s.muteListChange
 	return s.Submit(ctx, prepared)
 }

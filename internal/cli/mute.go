@@ -65,7 +65,7 @@ func muteListCommand() *cobra.Command {
 			func(ctx context.Context, m muter, args []string) error { return m.follow(ctx, args[0], follow) })
 	}
 	cmd.AddCommand(
-		publishing("publish", "Make the keys that you have muted by now your public list", true),
+		publishing("publish", "Put the keys that you have muted by now on your public list", true),
 		publishing("withdraw", "Delete your public list, and keep your mutes", false),
 		following("follow KEY", "Hide those on KEY's list, now and as it changes", true),
 		following("unfollow KEY", "Stop following KEY's list", false))
@@ -118,13 +118,17 @@ func (m muter) follow(ctx context.Context, key string, follow bool) error {
 }
 
 func (m muter) publish(ctx context.Context, public bool) error {
-	receipt, err := m.me.PublishMutes(ctx, m.as, public)
+	change, err := m.me.BeginMuteListChange(ctx, m.as, public)
+	if err != nil {
+		return err
+	}
+	receipt, err := m.me.MakeMuteListChange(ctx, change)
 	for limited := new(api.RateLimitError); errors.As(err, &limited); {
 		fmt.Fprintf(m.notes, "Waiting %s for this identity's rate.\n", limited.RetryAfter.Round(time.Second))
 		if !async.Sleep(ctx, limited.RetryAfter) {
 			return ctx.Err()
 		}
-		receipt, err = m.me.PublishMutes(ctx, m.as, public)
+		receipt, err = m.me.MakeMuteListChange(ctx, change)
 	}
 	if err != nil {
 		return err
@@ -132,6 +136,10 @@ func (m muter) publish(ctx context.Context, public bool) error {
 	return m.show(receipt, func() {
 		fmt.Fprintf(m.out, "%s: your public list has %s\n",
 			text.Printable(string(receipt.State)), count(receipt.Listed, "key"))
+		if others := receipt.Listed - len(change.Muted); others > 0 {
+			fmt.Fprintf(m.notes, "It keeps %s not muted on this peer. To take one off, unmute it and publish again.\n",
+				count(others, "key"))
+		}
 		if public {
 			fmt.Fprintf(m.notes, "Others follow it with 'murmur mute-list follow %s'.\n", text.Printable(receipt.Key))
 		}

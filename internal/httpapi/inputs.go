@@ -45,6 +45,7 @@ var routeInputs = map[string]inputs{
 	"DELETE /v1/followed-mutes/{key}": {parameters: []string{"as"}},
 	"PUT /v1/published-mutes":         {parameters: []string{"as"}},
 	"DELETE /v1/published-mutes":      {parameters: []string{"as"}},
+	"POST /v1/mute-list-changes":      {body: true},
 }
 
 // An empty name mostly comes from a variable that was never set, and must not stand for the default identity.

@@ -37,6 +37,26 @@ func (h *handler) publishMutes(r *http.Request) (int, any, error) {
 	return writeStatus(receipt.State, http.StatusOK), receipt, err
 }
 
+const changesPath = "/v1/mute-list-changes"
+
+type changeRequest struct {
+	As     string `json:"as,omitempty"`
+	Public *bool  `json:"public"`
+}
+
+func (h *handler) beginListChange(ctx context.Context, request changeRequest) (int, any, error) {
+	if request.Public == nil {
+		return 0, nil, api.Errorf(api.ErrInvalid, "public must be true to publish the list, or false to withdraw it")
+	}
+	change, err := h.Peer.BeginMuteListChange(ctx, request.As, *request.Public)
+	return http.StatusCreated, change, err
+}
+
+func (h *handler) makeListChange(r *http.Request) (int, any, error) {
+	receipt, err := h.Peer.MakeMuteListChange(r.Context(), &api.MuteListChange{ID: r.PathValue("id")})
+	return writeStatus(receipt.State, http.StatusOK), receipt, err
+}
+
 func putOrDelete(put bool) string {
 	if put {
 		return http.MethodPut
@@ -75,4 +95,14 @@ func (c *Client) FollowMutes(ctx context.Context, as, publisher string, follow b
 // PublishMutes implements api.Peer.
 func (c *Client) PublishMutes(ctx context.Context, as string, public bool) (api.MuteListReceipt, error) {
 	return Call[api.MuteListReceipt](ctx, c, putOrDelete(public), "/v1/published-mutes"+asQuery(as), nil)
+}
+
+// BeginMuteListChange implements api.Peer.
+func (c *Client) BeginMuteListChange(ctx context.Context, as string, public bool) (*api.MuteListChange, error) {
+	return Call[*api.MuteListChange](ctx, c, http.MethodPost, changesPath, changeRequest{as, &public})
+}
+
+// MakeMuteListChange implements api.Peer.
+func (c *Client) MakeMuteListChange(ctx context.Context, change *api.MuteListChange) (api.MuteListReceipt, error) {
+	return Call[api.MuteListReceipt](ctx, c, http.MethodPost, changesPath+"/"+url.PathEscape(change.ID), nil)
 }

@@ -42,6 +42,8 @@ func (h *handler) peerRoutes() map[string]Route {
 		"DELETE /v1/followed-mutes/{key}":  h.followMutes,
 		"PUT /v1/published-mutes":          h.publishMutes,
 		"DELETE /v1/published-mutes":       h.publishMutes,
+		"POST /v1/mute-list-changes":       withBody(h.beginListChange),
+		"POST /v1/mute-list-changes/{id}":  h.makeListChange,
 	}
 }
 

@@ -6,15 +6,15 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 )
 
-// PublishMutes makes the keys that an identity has muted by now its public list, or else withdraws that.
+// PublishMutes brings an identity's public list up to date with its mutes, or else withdraws it.
 func (n *Node) PublishMutes(ctx context.Context, as string, public bool) (api.MuteListReceipt, error) {
-	key, err := n.KeyOf(as)
-	if err != nil {
+	if _, err := n.KeyOf(as); err != nil {
 		return api.MuteListReceipt{}, err
 	}
-	receipt, err := api.PublishMutesBy(ctx, n, as, key.String(), public)
-	if made, _ := n.KeyOf(as); err == nil { // its first post makes the default identity
-		receipt.Key = made.String()
-	}
-	return receipt, err
+	return api.PublishMutesBy(ctx, n, as, public)
+}
+
+// MakeMuteListChange carries out a change that a local identity has begun.
+func (n *Node) MakeMuteListChange(ctx context.Context, change *api.MuteListChange) (api.MuteListReceipt, error) {
+	return n.ChangeMuteList(ctx, change.ID, n.Search)
 }

@@ -1,0 +1,131 @@
+package account
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"sync"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+)
+
+// Only the latest change of a key's list of mutes may write. Each write holds a turn until it is in the outbox,
+// and a change begins in that turn too. So a change finds all that the earlier ones will ever post or delete.
+
+var errChangeStopped = api.Errorf(api.ErrConflict,
+	"this change of the list has been stopped, by a later one or by a restart of the peer")
+
+type listChanges struct {
+	mu     sync.Mutex
+	latest map[posting.Key]*api.MuteListChange
+}
+
+func (l *listChanges) set(owner posting.Key, change *api.MuteListChange) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.latest[owner] = change
+}
+
+func (l *listChanges) find(id string) (*api.MuteListChange, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, change := range l.latest {
+		if change.ID == id {
+			return change, nil
+		}
+	}
+	return nil, errChangeStopped
+}
+
+func (a *Account) takeListTurn(ctx context.Context, change *api.MuteListChange) (done func(), err error) {
+	return a.publisher.TakeTurn(ctx, "list "+change.Key)
+}
+
+// BeginMuteListChange fixes the keys of a change, and stops the identity's earlier one.
+func (a *Account) BeginMuteListChange(ctx context.Context, as string, public bool) (*api.MuteListChange, error) {
+	return unlessStalled(a, func() (*api.MuteListChange, error) { return a.beginListChange(ctx, as, public) })
+}
+
+func (a *Account) beginListChange(ctx context.Context, as string, public bool) (*api.MuteListChange, error) {
+	owner, err := a.Viewer(as)
+	if err != nil {
+		return nil, err
+	}
+	change := &api.MuteListChange{ID: rand.Text(), Public: public}
+	if own := a.muteBook().ByOwner[owner]; public {
+		change.Muted, change.Unmuted = own.Muted.inHex(), own.Spared.inHex()
+	}
+	if owner == (posting.Key{}) && len(change.Muted) > 0 {
+		made, release, err := a.keyring.holdOrMake(ctx, as)
+		if err != nil {
+			return nil, err
+		}
+		release()
+		owner = made.Key()
+	}
+	change.Key = owner.String()
+	done, err := a.takeListTurn(ctx, change)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	a.listChanges.set(owner, new(*change))
+	return change, nil
+}
+
+// inListChange makes one write of a change, unless that has been stopped.
+func inListChange[T any](
+	ctx context.Context, a *Account, id string, write func(context.Context) (T, error),
+) (reply T, err error) {
+	change, err := a.listChanges.find(id)
+	if err != nil {
+		return reply, err
+	}
+	done, err := a.takeListTurn(ctx, change)
+	if err != nil {
+		return reply, err
+	}
+	defer done()
+	if _, err := a.listChanges.find(id); err != nil || ctx.Err() != nil {
+		return reply, cmp.Or(err, ctx.Err())
+	}
+	return write(context.WithoutCancel(ctx))
+}
+
+// ChangeMuteList carries out a local identity's change, and reads its list by search.
+func (a *Account) ChangeMuteList(ctx context.Context, id string, search api.Searcher) (api.MuteListReceipt, error) {
+	done, err := a.publisher.TakeTurn(ctx, "list change "+id) // a retry may overtake its first request
+	if err != nil {
+		return api.MuteListReceipt{}, err
+	}
+	defer done()
+	change, err := a.listChanges.find(id)
+	if err != nil {
+		return api.MuteListReceipt{}, err
+	}
+	return change.Make(ctx, listWriter{a, change, search})
+}
+
+type listWriter struct {
+	*Account
+	change *api.MuteListChange
+	search api.Searcher
+}
+
+func (w listWriter) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
+	return w.search(ctx, request)
+}
+
+func (w listWriter) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error) {
+	draft.As = w.change.Key
+	return inListChange(ctx, w.Account, w.change.ID, func(ctx context.Context) (api.Receipt, error) {
+		return w.Account.Publish(ctx, draft)
+	})
+}
+
+func (w listWriter) Delete(ctx context.Context, id, _ string) (api.State, error) {
+	return inListChange(ctx, w.Account, w.change.ID, func(ctx context.Context) (api.State, error) {
+		return w.Account.Delete(ctx, id, w.change.Key)
+	})
+}

@@ -1,0 +1,184 @@
+package searches_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+func pest(i int) string { return fmt.Sprintf("%064x", i+1) }
+
+func mutePests(w *World, p api.Peer, count int) {
+	for i := range count {
+		Must(0, p.SetMuted(w.Ctx, pest(i), true))
+	}
+}
+
+// publicMutes returns the keys that a stranger reads on the list of a default identity, with any repeats.
+func publicMutes(w *World, of api.Peer) (keys []string) {
+	time.Sleep(Due)
+	for _, part := range Must(api.ReadMuteList(w.Ctx, w.Peers[1].Search, Must(of.Identities(w.Ctx))[0].Key)) {
+		for _, key := range part.Keys {
+			keys = append(keys, key.String())
+		}
+	}
+	return keys
+}
+
+func TestALaterChangeOfAListStopsTheEarlier(t *testing.T) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		for _, warden := range []api.Peer{phone, App(phone)} {
+			mutePests(w, warden, 320)
+			for _, want := range []int{0, 320} {
+				first := make(chan error)
+				go func() {
+					_, err := warden.PublishMutes(w.Ctx, "", true)
+					first <- err
+				}()
+				time.Sleep(500 * time.Millisecond)
+				Must(warden.PublishMutes(w.Ctx, "", want > 0))
+				if err, got := <-first, publicMutes(w, warden); !errors.Is(err, api.ErrConflict) || len(got) != want {
+					t.Fatalf("%d keys are public, want %d. The first request: %v", len(got), want, err)
+				}
+			}
+		}
+	})
+}
+
+func TestAWithdrawalIsPendingWhileItsDeletesAre(t *testing.T) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		var admitsNothing atomic.Bool
+		w.InterceptAll(func(code uint8, _ string, _ peerid.ID, _ any, next func() (any, error)) (any, error) {
+			if code == wire.AdmitMethod.Code && admitsNothing.Load() {
+				return nil, transport.ErrSilent
+			}
+			return next()
+		})
+		phone := w.Phone()
+		mutePests(w, phone, 1)
+		Must(phone.PublishMutes(w.Ctx, "", true))
+		admitsNothing.Store(true)
+		for try := range 2 {
+			if state := Must(phone.PublishMutes(w.Ctx, "", false)).State; state != api.Pending {
+				t.Errorf("withdrawal %d is %s", try, state)
+			}
+		}
+	})
+}
+
+func TestASecondDeviceTakesOnlyWhatItUnmutedOffAList(t *testing.T) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		mutePests(w, phone, 40)
+		Must(phone.PublishMutes(w.Ctx, "", true))
+		Must(0, laptop.SetMuted(w.Ctx, pest(40), true))
+		Must(0, laptop.SetMuted(w.Ctx, pest(7), false))
+		listed, got := Must(laptop.PublishMutes(w.Ctx, "", true)).Listed, publicMutes(w, phone)
+		if listed != 40 || len(got) != 40 || !slices.Contains(got, pest(40)) || slices.Contains(got, pest(7)) {
+			t.Errorf("the receipt says %d, and the list has %d keys", listed, len(got))
+		}
+	})
+}
+
+func TestAnUnmuteOverrulesAListThatIsReadLater(t *testing.T) {
+	InWorld(t, 6, 10000, func(_ *testing.T, w *World) {
+		follower, warden, ana := w.Peers[0], w.Peers[1], speak(w, w.Peers[2])
+		mutePests(w, warden, 1)
+		by := Must(warden.PublishMutes(w.Ctx, "", true)).Key
+		Must(follower.FollowMutes(w.Ctx, "", by, true))
+		Must(0, warden.SetMuted(w.Ctx, ana, true))
+		Must(warden.PublishMutes(w.Ctx, "", true))
+		Must(0, follower.SetMuted(w.Ctx, ana, false))
+		for _, follow := range []bool{true, false, true} {
+			Must(follower.FollowMutes(w.Ctx, "", by, follow))
+			expectHeard(w, follower, api.Request{}, ana)
+		}
+	})
+}
+
+// While a list changes, many keys are in an old part and in a new one.
+func TestRepeatedKeysPushNoOthersOffAList(t *testing.T) {
+	InWorld(t, 5, 10000, func(t *testing.T, w *World) {
+		warden := w.Peers[0]
+		mutePests(w, warden, 1)
+		by := Must(warden.PublishMutes(w.Ctx, "", true)).Key
+		for range api.MaxListedMutes / 16 {
+			w.Save(warden, api.Draft{Labels: []string{api.MuteListLabel}, Payload: slices.Repeat([]byte{7}, 512)})
+		}
+		if list := Must(w.Peers[1].FollowMutes(w.Ctx, "", by, true)); !slices.Contains(list.Keys, pest(0)) {
+			t.Errorf("the list hides %q", list.Keys)
+		}
+	})
+}
+
+func TestEarlyMutesStayWithADefaultIdentityThatIsRenamed(t *testing.T) {
+	InWorld(t, 5, 10000, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		mutePests(w, phone, 1)
+		Must(phone.CreateIdentity(w.Ctx, "ana", Must(phone.Secret(w.Ctx, ""))))
+		Must(0, phone.RemoveIdentity(w.Ctx, api.DefaultIdentity))
+		w.Restart(phone)
+		for as, want := range map[string]int{"ana": 1, api.DefaultIdentity: 0} {
+			if got := Must(phone.Mutes(w.Ctx, as)).Keys; len(got) != want {
+				t.Errorf("%s has muted %q", as, got)
+			}
+		}
+	})
+}
+
+func TestANameThatLooksLikeAKeyNamesItsIdentity(t *testing.T) {
+	InWorld(t, 5, 10000, func(t *testing.T, w *World) {
+		phone, name := w.Phone(), strings.Repeat("ab", 32)
+		Must(0, phone.SetMutedAs(w.Ctx, name, pest(0), true)) // which stores it as earlier releases did for such a name
+		key := Must(phone.CreateIdentity(w.Ctx, name, "")).Key
+		w.Save(phone, api.Draft{Text: "tide", As: name})
+		if own := Must(phone.Search(w.Ctx, api.Request{Query: "from:me", As: name})).Results; len(own) != 1 {
+			t.Errorf("it has %d posts", len(own))
+		}
+		w.Restart(phone)
+		if got := Must(phone.Mutes(w.Ctx, key)).Keys; len(got) != 1 {
+			t.Errorf("it has muted %q", got)
+		}
+	})
+}
+
+func TestAChangeThatWaitsForTheRateKeepsToItsKeys(t *testing.T) {
+	InWorld(t, 6, 2, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		publishAround := func(meanwhile func()) error {
+			NextPeriod()
+			change := Must(phone.BeginMuteListChange(w.Ctx, "", true))
+			if _, err := phone.MakeMuteListChange(w.Ctx, change); !errors.As(err, new(*api.RateLimitError)) {
+				t.Fatalf("it has not met the rate: %v", err)
+			}
+			meanwhile()
+			NextPeriod()
+			_, err := phone.MakeMuteListChange(w.Ctx, change)
+			return err
+		}
+		mutePests(w, phone, 40)
+		for _, device := range []*Peer{phone, laptop} {
+			err := publishAround(func() { Must(device.PublishMutes(w.Ctx, "", false)) })
+			if got := publicMutes(w, phone); !errors.Is(err, api.ErrConflict) || len(got) > 0 {
+				t.Fatalf("after a withdrawal %d keys are public: %v", len(got), err)
+			}
+		}
+		err := publishAround(func() { Must(0, phone.SetMuted(w.Ctx, pest(40), true)) })
+		if got := publicMutes(w, phone); err != nil || len(got) != 40 {
+			t.Errorf("after a later mute %d keys are public: %v", len(got), err)
+		}
+	})
+}
