@@ -54,12 +54,13 @@ func TestAFastClockTakesNoLaterPost(t *testing.T) {
 }
 
 func TestAnEditByAFastClockUndoesNoLaterOne(t *testing.T) {
+	rewrite := api.ProfileDraft{Username: "stork", DisplayName: "White", Bio: "nests"}.Change()
 	for name, c := range map[string]struct {
 		later *api.ProfileChange
 		want  string
 	}{
 		"removed":   {&api.ProfileChange{Remove: true}, ""},
-		"renamed":   {&api.ProfileChange{Username: new("stork")}, "stork///"},
+		"renamed":   {&rewrite, "stork/White/nests/"},
 		"untouched": {nil, "egret/Great/wades/"},
 	} {
 		for restarts := range 2 {
