@@ -174,8 +174,9 @@ type Hold = api.Hold
 
 // The causes of a hold.
 const (
-	ByCopy  = api.ByCopy
-	ByPurge = api.ByPurge
-	ByFlag  = api.ByFlag
-	ByPosts = api.ByPosts
+	ByCopy    = api.ByCopy
+	ByPurge   = api.ByPurge
+	ByFlag    = api.ByFlag
+	ByProfile = api.ByProfile
+	ByPosts   = api.ByPosts
 )

@@ -716,7 +716,7 @@ components:
 
     Hold:
       type: string
-      enum: [copy, purge, flag, posts]
+      enum: [copy, purge, flag, posts, profile]
       description: Why the peer leaves a write for the member to confirm or cancel.
 
     Prepared:

@@ -34,7 +34,7 @@ func (a *Account) changeProfile(ctx context.Context, change api.ProfileChange) (
 			return publish.Update{}, errLeaving
 		}
 		profile, err := a.composeProfile(author, change, known)
-		return publish.Update{Profile: profile, Keeps: publish.KeptBy(change)}, err
+		return publish.Update{Profile: profile, Keeps: publish.KeptBy(change), ByClock: true}, err
 	})
 }
 

@@ -61,6 +61,8 @@ const (
 	ByFlag Hold = "flag"
 	// ByPosts is a purge that has left some posts of other devices, which may be newer than it.
 	ByPosts Hold = "posts"
+	// ByProfile is a change of a profile that another device's has overtaken, and that may still be wanted.
+	ByProfile Hold = "profile"
 )
 
 // RestoredSuffix ends the pending id of a post whose delete was cancelled.

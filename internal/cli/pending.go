@@ -69,6 +69,8 @@ var holdNotes = map[api.Hold]string{
 		"To publish it, run 'murmur confirm ID'. To drop it, cancel it.",
 	api.ByFlag: "Held until enough replicas can tell whether this identity's posts were deleted meanwhile.\n" +
 		"To publish it now, run 'murmur confirm ID'.",
+	api.ByProfile: "Held: another device changed the profile before this could go out.\n" +
+		"To make this change on top of that, run 'murmur confirm ID'. To drop it, cancel it.",
 	api.ByPosts: "Held: the posts below are from other devices, and may be newer than this. They are still public.\n" +
 		"To delete them, run 'murmur confirm ID'. To keep them, run 'murmur cancel ID'.",
 }

@@ -10,7 +10,7 @@ import (
 
 // caution is what decides whether a write must wait for its member. It rests on no clock.
 //
-//	going ──found in a copy, or meets a cutoff after its request──▶ held ──confirmed──▶ going
+//	going ──found in a copy, overtaken, or meets a cutoff after its request──▶ held ──confirmed──▶ going
 type caution struct {
 	// Heard is the highest number of a cutoff that a post is known to come after.
 	Heard uint64 `cbor:"1,keyasint,omitzero"`
@@ -21,6 +21,9 @@ type caution struct {
 	Copied bool `cbor:"4,keyasint,omitzero"`
 	// Insists says that the member wants a post sent though its author's shard may lack cutoffs.
 	Insists bool `cbor:"5,keyasint,omitzero"`
+	// Overtaken is the version that holds a profile, and Follows the one above which the member wants it.
+	Overtaken uint64 `cbor:"6,keyasint,omitzero"`
+	Follows   uint64 `cbor:"7,keyasint,omitzero"`
 }
 
 // hold is empty for a write that may go on.
@@ -30,6 +33,8 @@ func (c caution) hold() api.Hold {
 		return api.ByPurge
 	case c.Copied || c.Met.IsCutoff(): // a post that was signed anew elsewhere shows that this folder is a copy
 		return api.ByCopy
+	case c.Overtaken > 0:
+		return api.ByProfile
 	}
 	return ""
 }
@@ -48,7 +53,14 @@ func (c caution) met(cutoff posting.ID, duringRequest bool) caution {
 func (c caution) confirmed(heard uint64, flagged bool) caution {
 	return caution{
 		Heard: max(c.Heard, heard, c.Met.Number()), Overruled: cmp.Or(c.Met, c.Overruled), Insists: c.Insists || flagged,
+		Follows: max(c.Follows, c.Overtaken),
 	}
+}
+
+// overtakenBy takes in the version that holds a profile, or 0 if none does any longer.
+func (c caution) overtakenBy(version uint64) caution {
+	c.Overtaken = version
+	return c
 }
 
 // madeElsewhere takes in that the network has the write, so that it was not cancelled.

@@ -56,8 +56,13 @@ func (j *job) confirm() error {
 	if hold == "" {
 		return nil
 	}
-	heard := j.heard(j.record.Author)
-	return j.changeCaution(func(c caution) caution { return c.confirmed(heard, hold == api.ByFlag) })
+	heard, seen := j.heard(j.record.Author), Newest(j.Seen(j.record.Author)).Version
+	return j.changeCaution(func(c caution) caution {
+		if hold == api.ByProfile {
+			c = c.overtakenBy(max(c.Overtaken, seen))
+		}
+		return c.confirmed(heard, hold == api.ByFlag)
+	})
 }
 
 // changeCaution takes effect once the disk agrees.
@@ -106,8 +111,12 @@ func (j *job) awaitConfirmation() {
 func (j *job) lookForAnswer() (final bool) {
 	if j.record.Kind == posting.Profile {
 		current, _ := j.FindProfile(j.ctx, j.record.Author)
-		if Newest(current).Version >= j.versionOf(&j.task, j.record) {
-			_ = j.changeCaution(caution.madeElsewhere) // or else after the next look
+		// If the disk fails, the next look tries again.
+		switch newest, c := Newest(current), j.caution.Load(); {
+		case c.Copied && newest.Version >= j.versionOf(&j.task, j.record):
+			_ = j.changeCaution(caution.madeElsewhere)
+		case c.Overtaken > 0 && newest.Version > c.Overtaken && !j.mayStillCount(newest):
+			_ = j.changeCaution(func(c caution) caution { return c.overtakenBy(0) })
 		}
 		return false
 	}

@@ -217,7 +217,7 @@ func (c *course) moveOn(later *posting.Record) {
 		c.Former = append(c.Former, c.Record)
 	}
 	if later.Kind == posting.Profile {
-		c.Keeps, c.Doubt = 0, nil
+		c.Keeps, c.Doubt, c.Rank = 0, nil, 0
 	}
 	c.Unfinished = c.Unfinished || c.subject.Kind == posting.Post
 	c.Record, c.subject = later.Raw, later

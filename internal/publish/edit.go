@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -57,6 +56,8 @@ type Update struct {
 	Former []*posting.Record
 	// Keeps makes it an edit. It needs the author's secret here.
 	Keeps Fields
+	// ByClock says that the member has just made it, and that its version follows the clock. It needs the secret too.
+	ByClock bool
 	// Builds says that it has fields of the version before, and cannot be signed anew.
 	Builds bool
 	// Current is the network's version, if Sure says that this has just been read.
@@ -76,6 +77,11 @@ func (p *Publisher) Profile(ctx context.Context, u Update, origin Origin, decide
 	for i, old := range u.Former {
 		if !old.SameNames(u.Profile) && !slices.ContainsFunc(u.Former[:i], old.SameNames) {
 			t.Former = append(t.Former, old.Raw)
+		}
+	}
+	if u.ByClock {
+		if err := p.placeLast(&t, u.Profile); err != nil {
+			return api.ProfileReceipt{}, err
 		}
 	}
 	if u.Sure {
@@ -111,7 +117,7 @@ func (p *Publisher) pendingProfiles(author posting.Key) (pending []pendingProfil
 		}
 		return true
 	})
-	slices.SortFunc(pending, p.byAge)
+	slices.SortFunc(pending, byAge)
 	return pending, err
 }
 
@@ -142,21 +148,17 @@ func (j *job) readyProfile() error {
 	profile, current := j.subject, j.justRead
 	j.justRead, j.takenIn = nil, nil
 	if later := j.laterJob(); later != nil {
-		// That one has all of this one's changes that still count, so only it goes out.
-		if async.Await(j.ctx, later.done) && later.saved && !later.cutOff {
-			return errNeedless
-		}
-		return errAgain
+		return j.leaveTo(later)
 	}
+	j.Caution = *j.caution.Load()
 	version, base := j.versionOf(&j.task, profile), &posting.Record{}
-	if j.Keeps != 0 {
+	if j.Keeps != 0 || j.isOfDoubtfulAge() {
 		newest, err := j.newestProfile(profile.Author, current)
 		if err != nil {
 			return err
 		}
 		if newest.Version > version || newest.Version == version && newest.Supersedes(profile) {
-			j.moveOn(newest)
-			return nil
+			return j.giveWay(newest)
 		}
 		if base, err = j.withEarlierEdits(newest, profile); err != nil {
 			return err
@@ -173,8 +175,35 @@ func (j *job) readyProfile() error {
 	case rebased.Sum == profile.Sum:
 		return nil
 	}
-	j.Record, j.subject = rebased.Raw, rebased
+	j.Record, j.subject, j.Rank = rebased.Raw, rebased, cmp.Or(j.Rank, profile.Version)
 	return j.save()
+}
+
+// leaveTo waits for a later profile, which takes in this one's changes unless another device has overtaken them.
+func (j *job) leaveTo(later *job) error {
+	select {
+	case <-later.done:
+		if later.saved && !later.cutOff && j.passedOver(later.subject)&later.first.Keeps == 0 {
+			return errNeedless
+		}
+	case <-j.cautionChanged:
+	case <-j.ctx.Done():
+	}
+	return errAgain
+}
+
+// giveWay carries on with a version that is above the job's, or else holds the job for its member.
+func (j *job) giveWay(newest *posting.Record) error {
+	if !j.mayStillCount(newest) {
+		j.moveOn(newest)
+		return nil
+	}
+	_, err := j.See([]*posting.Record{newest})
+	err = cmp.Or(err, j.changeCaution(func(c caution) caution { return c.overtakenBy(newest.Version) }))
+	for _, waiting := range j.jobsOf(j.record.Author) {
+		waiting.cautionChanged.Raise()
+	}
+	return cmp.Or(err, errAgain)
 }
 
 // newestProfile returns the newest version that may show. current is the network's, if known.
@@ -195,7 +224,7 @@ func (j *job) withEarlierEdits(newest, edit *posting.Record) (*posting.Record, e
 	pending, err := j.pendingProfiles(edit.Author)
 	base := newest
 	for _, one := range pending {
-		earlier := j.byAge(one, pendingProfile{j.task, edit}) < 0
+		earlier := byAge(one, pendingProfile{j.task, edit}) < 0
 		if version := one.profile.Version; err == nil && earlier && j.versionOf(&one.task, one.profile) > newest.Version {
 			base, err = j.applied(one.profile, one.Keeps, base, version)
 			j.takenIn = append(j.takenIn, version)
@@ -226,6 +255,18 @@ func draftOf(profile *posting.Record) api.ProfileDraft {
 	return api.ProfileDraft{Username: profile.Username, DisplayName: profile.DisplayName, Bio: profile.Text, Payload: profile.Payload}
 }
 
+func differing(a, b *posting.Record) (fields Fields) {
+	for field, differs := range map[Fields]bool{
+		username: a.Username != b.Username, displayName: a.DisplayName != b.DisplayName,
+		bio: a.Text != b.Text, payload: !slices.Equal(a.Payload, b.Payload),
+	} {
+		if differs {
+			fields |= field
+		}
+	}
+	return fields
+}
+
 // merge gives an edit the fields that it keeps.
 func merge(edit api.ProfileDraft, keeps Fields, base api.ProfileDraft) api.ProfileDraft {
 	from := func(field Fields) api.ProfileDraft {
@@ -238,7 +279,7 @@ func merge(edit api.ProfileDraft, keeps Fields, base api.ProfileDraft) api.Profi
 }
 
 // foreseen returns a pending profile as it would go out now. An unsent edit's own record may have fields of one that is cancelled.
-func (p *Publisher) foreseen(profile *posting.Record) api.ProfileDraft {
+func (p *Publisher) foreseen(profile *posting.Record, keeps Fields) api.ProfileDraft {
 	pending, _ := p.pendingProfiles(profile.Author) // a failed store has failed the listing
 	newest := Newest(p.Seen(profile.Author))
 	for _, one := range pending {
@@ -261,7 +302,10 @@ func (p *Publisher) foreseen(profile *posting.Record) api.ProfileDraft {
 			draft = merge(draftOf(one.profile), one.Keeps, draft)
 		}
 	}
-	return draftOf(profile)
+	if draft.Username == "" {
+		return draftOf(profile)
+	}
+	return merge(draftOf(profile), keeps, draft) // it is held
 }
 
 // takeSendingTurn keeps the cancel of one version apart from the sending of an edit that has taken it in.

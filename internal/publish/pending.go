@@ -48,11 +48,12 @@ func (p *Publisher) Pending() ([]api.PendingWrite, error) {
 	p.mu.Unlock()
 	writes := []api.PendingWrite{}
 	var records []*posting.Record
+	var keeps []Fields
 	err := p.ownTasks(nil, func(key []byte, t task, record *posting.Record) bool {
 		write := describe(t, record)
 		write.ID, write.Waiting = pendingID(key, t, record), cmp.Or(waits[string(key)], write.Waiting)
 		write.Held = cmp.Or(holds[string(key)], write.Held)
-		writes, records = append(writes, write), append(records, record)
+		writes, records, keeps = append(writes, write), append(records, record), append(keeps, t.Keeps)
 		return true
 	})
 	for i, record := range records {
@@ -61,7 +62,7 @@ func (p *Publisher) Pending() ([]api.PendingWrite, error) {
 			_, writes[i].Cancellable = p.secretOf(record.Author)
 		case record.Kind == posting.Profile:
 			writes[i].Cancellable = writes[i].Cancellable && !p.isBuiltOn(record)
-			writes[i].Profile = new(p.foreseen(record))
+			writes[i].Profile = new(p.foreseen(record, keeps[i]))
 		}
 	}
 	slices.SortStableFunc(writes, func(a, b api.PendingWrite) int { return a.Since.Compare(b.Since) })

@@ -59,6 +59,8 @@ type task struct {
 	Dated bool `cbor:"24,keyasint,omitzero"`
 	// Replaces is the ID that a post had before it was signed anew, until the network has been told.
 	Replaces posting.ID `cbor:"25,keyasint,omitzero"`
+	// Rank orders the profiles that are signed here, as their first versions did.
+	Rank uint64 `cbor:"30,keyasint,omitzero"`
 }
 
 func (t *task) isDuty() bool { return t.Pause > 0 }

@@ -10,32 +10,74 @@ import (
 // A profile's version is the time at which it was made, so that the last change wins on any device. One that
 // an unconfirmed clock gave is put right before it goes out.
 
-// versionOf returns that of a pending profile, as the network's clock would have given it.
-func (p *Publisher) versionOf(t *task, profile *posting.Record) uint64 {
-	if _, signs := p.secretOf(profile.Author); !signs || t.Doubt == nil {
-		return profile.Version
+// madeBetween returns the earliest and the likeliest time of the network at which a task was accepted.
+func (p *Publisher) madeBetween(t *task) (earliest, likeliest time.Time, known bool) {
+	if t.Doubt == nil {
+		return time.UnixMicro(t.Accepted), time.UnixMicro(t.Accepted), t.Rank != 0
 	}
-	accepted, _, known := p.Clock.When(t.Doubt) // the earliest, or it could replace a later version
-	if !known {
-		return profile.Version
-	}
-	shown := time.UnixMicro(t.Accepted)
-	version := uint64(accepted.UnixMilli())
-	// It must stay above what it replaces, and the floor is all that is known of a clock that made no sense.
-	mayFall := !t.Sent && version > t.Above && accepted.UnixMicro() > t.Doubt.Floor
-	switch {
-	case accepted.Sub(shown) > posting.ClockSlack:
-		return max(profile.Version, version)
-	case shown.Sub(accepted) > posting.ClockSlack && mayFall:
-		return min(profile.Version, version)
-	}
-	return profile.Version
+	return p.Clock.When(t.Doubt)
 }
 
-// byAge orders an author's pending profiles, oldest first, whether or not their versions have been put right yet.
-func (p *Publisher) byAge(a, b pendingProfile) int {
-	return cmp.Or(cmp.Compare(p.versionOf(&a.task, a.profile), p.versionOf(&b.task, b.profile)), cmp.Compare(a.profile.Version, b.profile.Version))
+// versionOf returns that of a pending profile, as the network's clock would have given it.
+// It goes by the earliest time, or the profile could replace a later one.
+func (p *Publisher) versionOf(t *task, profile *posting.Record) uint64 {
+	version := profile.Version
+	if _, signs := p.secretOf(profile.Author); !signs {
+		return version
+	}
+	earliest, _, known := p.madeBetween(t)
+	timed := max(uint64(earliest.UnixMilli()), t.Above+1)
+	switch {
+	case !known:
+	case time.UnixMilli(int64(version)).Sub(earliest) > posting.ClockSlack && !t.Sent:
+		version = timed
+	case earliest.Sub(time.UnixMicro(t.Accepted)) > posting.ClockSlack:
+		version = max(version, timed)
+	}
+	return max(version, t.Caution.Follows+1)
 }
+
+// isOfDoubtfulAge reports whether the job's profile may be newer than its version says, and so than another device's.
+func (j *job) isOfDoubtfulAge() bool {
+	earliest, likeliest, _ := j.madeBetween(&j.task)
+	return likeliest.Sub(earliest) > posting.ClockSlack && j.Shared(j.record.Author)
+}
+
+// mayStillCount reports whether only the member can tell if a version that is above the job's replaces it.
+func (j *job) mayStillCount(newest *posting.Record) bool {
+	if newest.IsRemoval() && j.Keeps&username != 0 {
+		return false
+	}
+	_, likeliest, _ := j.madeBetween(&j.task)
+	return j.isOfDoubtfulAge() && newest.Version <= uint64(likeliest.UnixMilli()) || j.passedOver(newest) != 0
+}
+
+// passedOver returns the fields that the job's edit changes, and that a later version has as they were before.
+func (j *job) passedOver(later *posting.Record) Fields {
+	if j.Keeps == 0 || later.IsRemoval() {
+		return 0
+	}
+	base, _ := posting.Parse(j.Base) // nil if there was none
+	return differing(j.subject, later) &^ differing(Newest(base), later) &^ j.Keeps
+}
+
+// placeLast puts the task of a profile that has just been signed here after those that are pending.
+func (p *Publisher) placeLast(t *task, profile *posting.Record) error {
+	pending, err := p.pendingProfiles(profile.Author)
+	t.Rank = profile.Version
+	for _, earlier := range pending {
+		t.Rank = max(t.Rank, earlier.rank()+1)
+		if earlier.Doubt == nil || p.Clock.Confirmed() { // so it may be on its way out
+			t.Above = max(t.Above, p.versionOf(&earlier.task, earlier.profile))
+		}
+	}
+	return err
+}
+
+func (one pendingProfile) rank() uint64 { return cmp.Or(one.Rank, one.profile.Version) }
+
+// byAge orders an author's pending profiles, oldest first, whether or not their versions have been put right yet.
+func byAge(a, b pendingProfile) int { return cmp.Compare(a.rank(), b.rank()) }
 
 // laterJob returns that of the author's latest profile, unless it is this one.
 func (j *job) laterJob() *job {
@@ -44,7 +86,7 @@ func (j *job) laterJob() *job {
 		if other.record.Kind != posting.Profile || other.isHeld() {
 			continue
 		}
-		if j.byAge(pendingProfile{other.first, other.record}, pendingProfile{latest.first, latest.record}) > 0 {
+		if byAge(pendingProfile{other.first, other.record}, pendingProfile{latest.first, latest.record}) > 0 {
 			latest = other
 		}
 	}

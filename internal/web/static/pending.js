@@ -20,6 +20,7 @@ const holds = {
   purge: "is held, since all posts were deleted and this one may be from before that",
   flag: "waits until the network can tell whether all posts were deleted meanwhile",
   posts: "is held, since those are from other devices and may be newer than your request",
+  profile: "is held, since another device changed the profile before it could go out",
 };
 const confirmations = { post: "Publish", delete: "Delete", profile: "Save", purge: "Delete" };
 const moment = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });

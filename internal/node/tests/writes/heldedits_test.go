@@ -1,0 +1,127 @@
+package writes_test
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+)
+
+// withProfile runs a test with two devices of one identity, whose username is heron.
+func withProfile(t *testing.T, test func(w *World, phone, laptop *Peer, key string)) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		key := Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "heron"})).Key
+		time.Sleep(Due)
+		test(w, phone, laptop, key)
+	})
+}
+
+func TestAProfileByAClockThatIsPutRightUndoesNoRemoval(t *testing.T) {
+	withProfile(t, func(w *World, phone, laptop *Peer, key string) {
+		w.RestartOffline(phone, time.Hour)
+		Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "egret"}))
+		time.Sleep(Due)
+		Must(laptop.RemoveProfile(w.Ctx, ""))
+		w.RestartOffline(phone, 0)
+		Offline(phone, false)
+		time.Sleep(time.Minute)
+		w.ExpectProfile(key, "")
+
+		// Nothing tells the phone which came first.
+		Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID))
+		w.Drain(phone)
+		w.ExpectProfile(key, "egret///")
+	})
+}
+
+func TestAnEditDoesNotInheritTheVersionOfAFastClock(t *testing.T) {
+	withProfile(t, func(w *World, phone, laptop *Peer, key string) {
+		w.RestartOffline(phone, time.Hour)
+		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("wades")}))
+		w.RestartOffline(phone, 0)
+		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Username: new("egret")}))
+		time.Sleep(Due)
+		Must(laptop.RemoveProfile(w.Ctx, ""))
+		Offline(phone, false)
+		w.Drain(phone)
+		w.ExpectProfile(key, "")
+	})
+}
+
+func TestOneDevicesEditsKeepTheirOrderWhateverItsClockDoes(t *testing.T) {
+	withProfile(t, func(w *World, phone, _ *Peer, key string) {
+		for _, ahead := range []time.Duration{2 * time.Hour, 0, -time.Hour, time.Hour} {
+			w.RestartOffline(phone, ahead)
+			Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new(ahead.String())}))
+			time.Sleep(Due)
+		}
+		w.RestartOffline(phone, 0)
+		Offline(phone, false)
+		w.Drain(phone)
+		w.ExpectProfile(key, "heron//1h0m0s/")
+	})
+}
+
+func TestAnEditIsHeldIfALaterOneOfOtherFieldsOvertakesIt(t *testing.T) {
+	for _, payload := range []string{"", "picture"} {
+		test := func(w *World, phone, laptop *Peer, key string) {
+			Offline(phone, true)
+			Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("wades")}))
+			Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{DisplayName: new("Grey")}))
+			Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Username: new("stork")}))
+			if payload != "" {
+				Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Payload: new([]byte(payload))}))
+			}
+			Offline(phone, false)
+			w.ExpectHeld(phone, api.ByProfile, api.ByProfile)
+			w.Restart(phone)
+			w.ExpectProfile(key, "stork///"+payload)
+			for _, held := range w.ExpectHeld(phone, api.ByProfile, api.ByProfile) {
+				if held.Profile.Username != "stork" {
+					w.T.Errorf("it is listed as %+v", held.Profile)
+				}
+				Must(phone.Confirm(w.Ctx, held.ID))
+			}
+			w.Drain(phone)
+			w.ExpectProfile(key, "stork/Grey/wades/"+payload)
+		}
+		t.Run(payload, func(t *testing.T) { withProfile(t, test) })
+	}
+}
+
+func TestARemovalEndsAHeldEdit(t *testing.T) {
+	withProfile(t, func(w *World, phone, laptop *Peer, key string) {
+		Offline(phone, true)
+		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("wades")}))
+		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Username: new("stork")}))
+		Offline(phone, false)
+		w.ExpectHeld(phone, api.ByProfile)
+		Must(phone.RemoveProfile(w.Ctx, ""))
+		w.Drain(phone)
+		w.ExpectProfile(key, "")
+	})
+}
+
+// Each device reads the profile before the other's write arrives.
+func TestKnownBugOfTwoEditsAtTheSameMomentOneIsLost(t *testing.T) {
+	withProfile(t, func(w *World, phone, laptop *Peer, key string) {
+		var edits sync.WaitGroup
+		edits.Go(func() { Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("wades")})) })
+		edits.Go(func() { Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{DisplayName: new("Grey")})) })
+		edits.Wait()
+		time.Sleep(Due)
+		knownbug.Always(w.T, func() error {
+			shown := Must(w.Peers[1].Profile(w.Ctx, key)).Results[0]
+			if (shown.Bio == "" || shown.DisplayName == "") && len(w.Listed(phone))+len(w.Listed(laptop)) == 0 {
+				return errors.New("an edit is lost, and neither device holds it")
+			}
+			return nil
+		})
+	})
+}

@@ -1,0 +1,15 @@
+# Of two edits to different fields of a profile, one was lost in silence
+
+**Found by** a model's reading of the project's own documents.
+
+**How it showed.** A phone changed the bio offline, and the laptop then changed the username. When the phone came back its edit left the outbox as if saved, and the bio never showed.
+
+**Cause.** An edit gave way to any later version, whichever fields that had changed.
+
+**Fix.** The edit's task has the version on which it was made. If the later version still has one of the edit's fields as it was there, the edit is held as `profile`. Confirming puts it on top. A removal, or a later change of those fields, ends it.
+
+**Not chosen.** Merging unasked. A version does not say whether it was an edit or a whole profile, nor whether a removal came before it, so an old edit could publish what a saved write had taken away.
+
+**What is left.** Two devices that both read the profile before either's write arrives are both told `saved`, and the later wins whole. That is a window of about two round trips, and closing it needs replicas that compare versions. An edit also gives way if another device had changed its field before it was made, unseen.
+
+**Test.** `TestAnEditIsHeldIfALaterOneOfOtherFieldsOvertakesIt` and `TestARemovalEndsAHeldEdit`. `TestKnownBugOfTwoEditsAtTheSameMomentOneIsLost` shows what is left.
