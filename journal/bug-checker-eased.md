@@ -8,7 +8,7 @@
 | A day is skipped when under 40% survive (6b2edc2, f225fc9) | The old demand was wrong. Those survivors see just what the small side of a cut sees, and if they saved, both sides could. The lab works that out from what it did, and in doubt grants the day only if a survivor is cut off. |
 | The audit keeps within the ration (9edd0db) | The old demand was wrong. Two sides that each granted the whole rate would break the promise about it. It applies only to runs beyond the promise, as seeds 698 and 766 are, and each write has the same time. |
 | A delete may stay pending (2c7f544) | That commit changed only the promise's words, and the checker still blames such a delete. It is a bug: `TestADeleteEndsWhenAnotherDeviceHasCancelledItsPost` is expected to fail. |
-| A hostile run may have 0.01% silent gaps | There is no older limit: it dates from the checker's first commit. It takes over 10,000 answers to excuse one gap. **It is still too wide**, since it excuses a gap of any cause. A history does not say which contacts and relays a reader believed, so the checker cannot tell. Not narrowed. |
+| A hostile run may have 0.01% silent gaps | There is no older limit: it dates from the checker's first commit. It takes over 10,000 answers to excuse one gap. It excused a gap of any cause, and was [later removed](bug-checker-excuses-gaps.md). |
 | The forger panics on a page with a card | Fixed: it alters only posts and profiles. |
 
 ## Easings that came with later fixes

@@ -26,9 +26,6 @@ const (
 	DueAfter = 10 * time.Second
 	// Deadline is the longest that a search may take.
 	Deadline = 2 * time.Second
-	// HostileGapShare is the share of answers that silent gaps must stay under in
-	// a run with hostile peers. In any other run, none is allowed.
-	HostileGapShare = 0.0001
 
 	beforeRun    = -Never / 2
 	replicas     = 5
@@ -124,8 +121,6 @@ type Result struct {
 	// Violations are the earliest few of each kind, and Counts has the totals.
 	Violations []Violation
 	Counts     map[Kind]int
-	// Excused are the earliest silent gaps, if hostile peers' allowance covers them.
-	Excused []Violation
 }
 
 type checker struct {
@@ -171,11 +166,6 @@ func Conclude(record *history.Record, shares ...*Result) *Result {
 	}
 
 	r.Violations, r.Counts = c.found.sorted()
-	if r.Hostile && float64(r.Counts[SilentGap]) < HostileGapShare*float64(len(r.Answers)) {
-		r.Excused = slices.DeleteFunc(slices.Clone(r.Violations), func(v Violation) bool { return v.Kind != SilentGap })
-		r.Violations = slices.DeleteFunc(r.Violations, func(v Violation) bool { return v.Kind == SilentGap })
-		delete(r.Counts, SilentGap)
-	}
 	return r
 }
 

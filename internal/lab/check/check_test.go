@@ -122,21 +122,19 @@ func TestPendingPostsAreTimedUnlessTheirPeerWentAway(t *testing.T) {
 	}
 }
 
-func TestHostilePeersExcuseOnlyRareGaps(t *testing.T) {
-	for _, c := range []struct {
-		answers int
-		hostile string
-		excused bool
-	}{{10_001, "withhold", true}, {10_000, "withhold", false}, {10_001, "", false}} {
+func TestNoGapIsExcusedAndEachHasItsCauseNamed(t *testing.T) {
+	for liars, cause := range map[int]string{1: "not three hostile", 5: "hostile responders"} {
 		s := newScene()
-		s.Members[0].Hostile = c.hostile
-		for len(s.Searches) < c.answers-1 {
+		for i := range liars {
+			s.Members[i].Hostile = "withhold"
+		}
+		for len(s.Searches) < 20_000 {
 			s.search("fog", 20, "")
 		}
 		s.hide(s.rain[0])
 		s.search("rain", 20, "")
-		if r := Run(&s.Record); (len(r.Violations) == 0) != c.excused || (len(r.Excused) == 1) != c.excused {
-			t.Errorf("%+v: violations %v, excused %v", c, r.Violations, r.Excused)
+		if r := Run(&s.Record); r.Counts[SilentGap] != 1 || !strings.HasPrefix(r.Violations[0].Cause, cause) {
+			t.Errorf("with %d liars: %v", liars, r.Violations)
 		}
 	}
 }

@@ -79,6 +79,8 @@ type Violation struct {
 	Op     string        `json:"op"` // the request, its peer and its times
 	Detail string        `json:"detail"`
 	Shards string        `json:"shards,omitempty"` // who answered
+	// Cause is set for a wrong answer that had no flag.
+	Cause string `json:"cause,omitempty"`
 	// Flagged says that the answer called itself partial.
 	Flagged bool `json:"flagged"`
 	// Sites are the shards that it concerns, and Calls those of its search, if they were kept.
@@ -100,6 +102,9 @@ func (v Violation) String() string {
 		s += "\n    flagged partial: " + v.Shards
 	} else if v.Shards != "" {
 		s += "\n    not flagged: " + v.Shards
+	}
+	if v.Cause != "" {
+		s += "\n    cause: " + v.Cause
 	}
 	return s
 }
@@ -206,8 +211,13 @@ func (c *checker) blame(r request, kind Kind, format string, args ...any) {
 	for _, at := range r.placements {
 		detail += "; " + c.describePlacement(at)
 	}
+	var cause string
+	if !r.partial && (kind == SilentGap || kind == DeletedBack) {
+		cause = c.causeOf(r)
+	}
 	c.found.add(Violation{
 		Kind:    kind,
+		Cause:   cause,
 		At:      r.Start,
 		Op:      op,
 		Detail:  detail,

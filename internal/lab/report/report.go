@@ -30,7 +30,6 @@ type Report struct {
 	Broken     map[check.Kind]int `json:"broken"`
 	Unproven   map[check.Kind]int `json:"unproven"`   // what starvation may have caused
 	Violations []check.Violation  `json:"violations"` // the earliest few of each kind
-	Excused    []check.Violation  `json:"excused"`    // silent gaps within hostile peers' allowance
 	Targets    []Target           `json:"targets"`    // only those that the run measured
 
 	Waits    []Spread       `json:"waits"` // an answer that lacks a due post counts as infinite
@@ -86,7 +85,7 @@ func Of(record *history.Record, result *check.Result) *Report {
 			Answers: len(result.Answers), Audits: result.Audits, Results: result.Results, Signatures: result.Signatures,
 			Receipts: result.Receipts, Refusals: result.Refusals, PastPosts: record.Past.Posts,
 		},
-		Broken: maps.Clone(result.Counts), Violations: result.Violations, Excused: result.Excused,
+		Broken: maps.Clone(result.Counts), Violations: result.Violations,
 		Answers: countAnswers(result.Answers),
 		Ledger:  measureLedger(record),
 		Stores:  measureStores(record),

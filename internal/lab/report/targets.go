@@ -100,9 +100,6 @@ func (r *Report) judgeSilentGaps() {
 	}
 	silent := Target{Name: "answers that lack one and do not say so", Value: ratio(a.SilentInAll, all), Unit: share, Samples: all}
 	silent.Met = r.Broken[check.SilentGap] == 0
-	if r.result.Hostile {
-		silent.Limit = check.HostileGapShare
-	}
 	r.Targets = append(r.Targets, silent)
 }
 

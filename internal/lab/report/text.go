@@ -160,9 +160,6 @@ func (r *Report) WriteText(w io.Writer) error {
 	if err := writeTables(&b, r.tables()); err != nil {
 		return err
 	}
-	for _, v := range r.Excused {
-		fmt.Fprintf(&b, "\nWithin the allowance for hostile peers, %s\n", v)
-	}
 	for _, v := range r.Violations {
 		fmt.Fprintf(&b, "\n%s\n", v)
 	}

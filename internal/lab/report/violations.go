@@ -27,7 +27,7 @@ func (r *Report) violationTable() table {
 		places[d.Peer] = d.Range
 	}
 	byPlace := func(a, b int) int { return places[a] - places[b] }
-	for _, v := range slices.Concat(r.Violations, r.Excused) {
+	for _, v := range r.Violations {
 		l.add(false, fmt.Sprintf("%s: %s", v.Kind, v.Op))
 		l.listCalls(v.Calls)
 		var listed []int
