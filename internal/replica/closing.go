@@ -142,7 +142,7 @@ func (k *handoverKeeper) tailOf(lane shard.Shard, wanted wire.Refs) (tail wire.T
 		tail.SettlesInMS = uint16(max(closureSettles-time.Since(c.closedAt), 0).Milliseconds())
 	})
 	err := k.r.Store.View(func(tx store.Reader) error {
-		for _, h := range ownHandovers(tx, lane, tail.From, lane.Range.Last()) {
+		for _, h := range handovers(tx, lane, tail.From, lane.Range.Last()) {
 			tail.From = max(tail.From, h.Range.Last()+1)
 		}
 		size := 0

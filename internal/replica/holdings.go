@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/reconcile"
@@ -165,20 +164,11 @@ func descendShard(tx store.Reader, s shard.Shard, low, high posting.ID, f func(p
 	descend(tx, at, low, high, func(id posting.ID, v shard.Value) bool { return !s.Has(at, v) || f(id, v) })
 }
 
-// ownHandovers is handovers without those of other shards at the same position.
-func ownHandovers(tx store.Reader, s shard.Shard, first, last uint64) []shard.Handover {
-	at := s.Position()
-	return slices.DeleteFunc(handovers(tx, at, first, last), func(h shard.Handover) bool {
-		key := shard.KeyAt(at, shard.HandoverID(h))
-		return shard.Value(tx.Get(store.Postings, key[:])).Shard(at) != s
-	})
-}
-
-// handovers returns those at a position that overlap the orders first..last, latest end first. It leaves out closures.
-func handovers(tx store.Reader, at ring.Position, first, last uint64) (found []shard.Handover) {
+// handovers returns those of a shard that overlap the orders first..last, latest end first. It leaves out closures.
+func handovers(tx store.Reader, s shard.Shard, first, last uint64) (found []shard.Handover) {
 	low := shard.HandoverID(shard.Handover{Range: shard.RangeAt(first, 64)})
 	low[16] = 0
-	descend(tx, at, low, posting.LastAt(math.MaxUint64), func(id posting.ID, _ shard.Value) bool {
+	descendShard(tx, s, low, posting.LastAt(math.MaxUint64), func(id posting.ID, _ shard.Value) bool {
 		if h, _ := shard.HandoverOf(id); h.Range.Overlaps(first, last) && !h.IsClosure() {
 			found = append(found, h)
 		}
@@ -193,7 +183,7 @@ func (r *Replica) handoversAt(s shard.Shard, order uint64) []shard.Handover {
 }
 
 func (r *Replica) handoversBetween(s shard.Shard, first, last uint64) []shard.Handover {
-	return store.Peek(r.Store, func(tx store.Reader) []shard.Handover { return ownHandovers(tx, s, first, last) })
+	return store.Peek(r.Store, func(tx store.Reader) []shard.Handover { return handovers(tx, s, first, last) })
 }
 
 // storedSet is the store as the reconcile package sees it.

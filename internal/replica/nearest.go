@@ -21,13 +21,13 @@ func nearest(tx store.Reader, read *wire.Read, matcher *shard.Matcher, e *effort
 		size int
 	}
 	var matches []match
-	ranked, shadows := *read, 0
-	descend(tx, read.Shard.Position(), read.Low, read.High, func(id posting.ID, value shard.Value) bool {
+	ranked, shadows, at := *read, 0, read.Shard.Position()
+	descend(tx, at, read.Low, read.High, func(id posting.ID, value shard.Value) bool {
 		record, err := posting.Parse(value.Record())
 		if err != nil {
 			return true // a hand-over
 		}
-		if rank, ok := matcher.Rank(record); ok {
+		if rank, ok := matcher.Rank(record); ok && read.Shard.Has(at, value) {
 			matches = append(matches, match{rank, len(record.Raw)})
 		} else {
 			shadows++

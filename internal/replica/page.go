@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/sieve"
 	"github.com/murmur-search/murmur/internal/store"
@@ -61,7 +60,7 @@ func readPage(
 	case read.Limit == 0:
 		scan.Needs = []shard.Need{nil} // which no post meets
 		scan.Run(tx)
-		m.Since, m.Vacant = extent(tx, scan.At)
+		m.Since, m.Vacant = extent(tx, read.Shard)
 	case len(read.Doubted) > 0:
 		m.visitDoubted()
 	default:
@@ -98,7 +97,7 @@ func (m *pageMaker) visitDoubted() {
 func (m *pageMaker) visit(id posting.ID, value shard.Value) bool {
 	m.Scanned++
 	record, isMatch, work := value.Record(), false, text.Work(0)
-	if m.read.Limit > 0 && !m.farther[id] && m.matcher.Concerns(id) {
+	if m.read.Limit > 0 && !m.farther[id] && m.matcher.Concerns(id) && m.read.Shard.Has(m.span.At, value) {
 		kind := posting.KindOf(record)
 		if kind != posting.Tombstone {
 			isMatch, work = m.matcher.WeighStored(value)
@@ -156,7 +155,7 @@ func (m *pageMaker) addShadow(id posting.ID, record []byte) {
 		}
 		ascend(m.tx, m.span.At, m.span.Low, id, func(lowest posting.ID, _ shard.Value) bool {
 			m.Unmarked.Start = lowest.Order()
-			m.handed = handovers(m.tx, m.span.At, m.read.Shard.OrderOf(lowest), m.read.Shard.OrderOf(id))
+			m.handed = handovers(m.tx, m.read.Shard, m.read.Shard.OrderOf(lowest), m.read.Shard.OrderOf(id))
 			return false
 		})
 	}
@@ -190,7 +189,7 @@ func (m *pageMaker) listShadows() {
 
 func (m *pageMaker) listHandovers() {
 	floor := m.read.Shard.OrderOf(m.Floor)
-	m.Handovers = handovers(m.tx, m.span.At, floor, m.read.Shard.OrderOf(m.span.High))
+	m.Handovers = handovers(m.tx, m.read.Shard, floor, m.read.Shard.OrderOf(m.span.High))
 	if most := cmp.Or(int(m.read.Handovers), wire.MaxPageHandovers); len(m.Handovers) > most {
 		_, unlisted := m.read.Shard.Between(0, max(m.Handovers[most].Range.Last(), floor))
 		m.Floor, m.Handovers = unlisted.Next(), m.Handovers[:most]
@@ -199,7 +198,8 @@ func (m *pageMaker) listHandovers() {
 
 // extent returns the lowest order that a shard has or has handed over,
 // and the one after the highest that it holds itself.
-func extent(tx store.Reader, at ring.Position) (since, vacant uint64) {
+func extent(tx store.Reader, s shard.Shard) (since, vacant uint64) {
+	at := s.Position()
 	since = math.MaxUint64
 	ascend(tx, at, posting.ID{}, shard.Top(), func(id posting.ID, _ shard.Value) bool {
 		since = id.Order()
@@ -209,7 +209,7 @@ func extent(tx store.Reader, at ring.Position) (since, vacant uint64) {
 		vacant = id.Order() + 1
 		return false
 	})
-	for _, h := range handovers(tx, at, 0, since) {
+	for _, h := range handovers(tx, s, 0, since) {
 		since = min(since, h.Range.Start)
 	}
 	return since, vacant
