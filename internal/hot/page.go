@@ -120,6 +120,9 @@ func (r Receipt) Signed(p Page, reply *wire.Page, holders lease.Set) (Page, bool
 
 	results := slices.DeleteFunc(outcome.Results, func(ref wire.Ref) bool { return ref.Order() > r.Read.High.Order() })
 	sent := RecordsFor(results, p.Matches)
+	for len(sent) > 0 && !r.mayEndAt(results[len(sent)-1], results[len(sent):], &outcome) {
+		sent = sent[:len(sent)-1]
+	}
 	p.Matches = UpTo(sent, r.Read.High)
 	if len(sent) < len(results) {
 		if !p.IsFull(r.Wanted) {
@@ -135,6 +138,17 @@ func (r Receipt) Signed(p Page, reply *wire.Page, holders lease.Set) (Page, bool
 		return p, false
 	}
 	return p, p.Floor.Compare(r.Read.High) <= 0 && (!p.Cut || r.Matcher.Ranks() && len(p.Matches) > 0)
+}
+
+// mayEndAt reports whether all of the unsent results are sure to come after the last of a page.
+// A reference gives neither a post's place among its ties, nor a person's rank.
+func (r Receipt) mayEndAt(last wire.Ref, unsent wire.Refs, outcome *vote.Outcome) bool {
+	return !slices.ContainsFunc(unsent, func(ref wire.Ref) bool {
+		if r.Matcher.Ranks() {
+			return !outcome.ShowsOrder(last, ref)
+		}
+		return ref.Order() == last.Order()
+	})
 }
 
 // RecordsFor returns the records of some references, up to the first that is lacking.

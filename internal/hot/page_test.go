@@ -4,10 +4,10 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -94,7 +94,7 @@ func TestOneHolderAndARelayCannotHideAPersonByTheOrderOfABallot(t *testing.T) {
 }
 
 // The liars date their posts like the one that they hide.
-func TestKnownBugThreeHoldersAndARelayHideAPostAmongItsTies(t *testing.T) {
+func TestThreeHoldersAndARelayCannotHideAPostAmongItsTies(t *testing.T) {
 	filter, at := shard.Filter{Mode: shard.Query, Text: "storm"}, time.Now().Add(-time.Hour)
 	var posts []*posting.Record
 	for i := range 21 {
@@ -107,7 +107,26 @@ func TestKnownBugThreeHoldersAndARelayHideAPostAmongItsTies(t *testing.T) {
 	honest, theirs := posts[:1], posts[1:]
 	read := wire.Read{Shard: shard.Word("storm").Shard, Filter: filter, High: shard.Top()}
 	candidates := slices.Concat(theirs, honest)
-	knownbug.Always(t, func() error {
-		return gapIn(t, read, honest[0], candidates, theirs, theirs, theirs, theirs, honest, honest, honest)
-	})
+	if gap := gapIn(t, read, honest[0], candidates, theirs, theirs, theirs, theirs, honest, honest, honest); gap != nil {
+		t.Error(gap)
+	}
+}
+
+// The liars list farther names, and end their lists as the honest holders do. The relay sends only theirs.
+func TestThreeHoldersAndARelayCannotHideAPersonBehindFartherOnes(t *testing.T) {
+	filter := shard.Filter{Mode: shard.Resembling, Text: "ana"}
+	var people []*posting.Record
+	for i := range 22 {
+		profile, err := posting.Signer{Secret: numberedKey(i)}.Profile(1, "anab"+strings.Repeat("x", i), "", "")
+		if people = append(people, profile); err != nil {
+			t.Fatal(err)
+		}
+	}
+	nearest, sent, last := people[:1], people[1:21], people[21:]
+	honest, theirs := slices.Concat(nearest, last), slices.Concat(sent, last)
+	read := wire.Read{Shard: shard.Prefix("ana").Shard, Filter: filter, High: shard.Top()}
+	candidates := slices.Concat(sent, nearest, last)
+	if gap := gapIn(t, read, nearest[0], candidates, sent, theirs, theirs, theirs, honest, honest, honest); gap != nil {
+		t.Error(gap)
+	}
 }

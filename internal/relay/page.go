@@ -118,7 +118,12 @@ func (p *relayPage) answer(read *wire.Read) wire.Page {
 	// A reference does not show on which side of the cursor a tie lies.
 	matches := hot.UpTo(p.Matches, posting.LastAt(read.High.Order()))
 	ties, size := len(matches)-len(hot.UpTo(matches, read.High)), 0
-	for _, record := range matches[:min(len(matches), ties+int(read.Limit))] {
+	end := min(len(matches), ties+int(read.Limit))
+	// Nor does it show on which side of the page's end, so votes prove only whole runs of ties.
+	for p.isSigned() && 0 < end && end < len(matches) && matches[end].ID.Order() == matches[end-1].ID.Order() {
+		end++
+	}
+	for _, record := range matches[:end] {
 		switch ref := wire.RefOf(record.ID, record.Sum); {
 		case size > wire.MaxPageBytes && len(reply.Records) >= hot.UsualPage: // so many always fit a message
 		case !slices.Contains(read.Have, ref):

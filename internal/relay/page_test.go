@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"crypto/ed25519"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -60,6 +61,18 @@ func TestAPageThatComesAgainLeavesRoomForTheOnesBefore(t *testing.T) {
 
 func signedAt(cast time.Time) *relayPage {
 	return &relayPage{Page: hot.Page{Ballot: wire.Ballot{Votes: make([]wire.Vote, 4)}, Cast: cast, AsOf: time.Now()}}
+}
+
+func TestASignedPageEndsWithAllTiesOfItsLastPost(t *testing.T) {
+	page := signedAt(noon)
+	for i := range hot.UsualDepth - 1 {
+		post, _ := alice.Post(noon, fmt.Sprint("storm ", i)) // the text is valid
+		page.Matches = append(page.Matches, post)
+	}
+	page.Matches = newestFirst(page.Matches, pageOf(1, 1).Matches)
+	if sent := page.answer(&wire.Read{High: shard.Top(), Limit: hot.UsualPage}).Records; len(sent) != hot.UsualDepth-1 {
+		t.Errorf("it has %d posts", len(sent))
+	}
 }
 
 func TestAParentCannotReplaceAProvenPageByAWorseOne(t *testing.T) {

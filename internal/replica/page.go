@@ -36,6 +36,8 @@ type pageMaker struct {
 	// shaded are the IDs of the shadows, and shadows the records of the first few.
 	shaded  []posting.ID
 	shadows [][]byte
+	// lastReferred is the record that the last of Refs stands for.
+	lastReferred []byte
 	// ahead counts the matches that others may lack.
 	matches, ahead, size int
 	// inVain is the work that has found no match.
@@ -127,7 +129,10 @@ func (m *pageMaker) addMatch(id posting.ID, record []byte) {
 		m.ahead = min(m.ahead+1, int(read.Extra))
 	}
 	if ref := wire.RefTo(id, record); read.Brief || m.matches > int(read.Limit) || slices.Contains(read.Have, ref) {
-		m.Refs = append(m.Refs, ref)
+		if n := len(m.Refs); n > 0 && m.Refs[n-1].Order() == ref.Order() {
+			m.Ties = append(m.Ties, wire.RestOf(posting.SumOf(m.lastReferred)))
+		}
+		m.Refs, m.lastReferred = append(m.Refs, ref), record
 	} else {
 		m.addRecord(record)
 	}

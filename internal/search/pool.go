@@ -125,9 +125,16 @@ func (p *pool) reachOf(page *wire.Page, dueUpTo uint64) reach {
 	defer p.mu.Unlock()
 	r := reach{floor: page.Floor, resolved: true}
 	above, latest := shard.Top(), posting.OrderAt(p.verifier.Now().Add(posting.ClockSlack))
-	for _, ref := range page.Refs {
-		if known := p.known[ref]; known != nil {
-			above = lower(above, known.ID)
+	ties := page.Ties
+	for i, ref := range page.Refs {
+		known, isTwin := p.known[ref], false
+		if len(ties) > 0 && i+1 < len(page.Refs) && page.Refs[i+1].Order() == ref.Order() {
+			isTwin, ties = known != nil && wire.RestOf(known.Sum) != ties[0], ties[1:]
+		}
+		if known != nil {
+			if !isTwin { // which would lie elsewhere among its ties
+				above = lower(above, known.ID)
+			}
 			continue
 		}
 		if p.strays[ref] {

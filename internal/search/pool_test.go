@@ -161,3 +161,25 @@ func FuzzPage(f *testing.F) {
 		}
 	})
 }
+
+// A hostile replica sends the lower of two posts with one reference, for the higher that an honest page lists.
+// Such a pair takes 2^32 hashes, so here the page names a twin that nobody has made.
+func TestATwinOfAListedPostHidesNoneOfItsTies(t *testing.T) {
+	ties := []*posting.Record{must(alice.Post(noon, "storm one")), must(alice.Post(noon, "storm two"))}
+	slices.SortFunc(ties, func(a, b *posting.Record) int { return b.ID.Compare(a.ID) })
+	for _, c := range []struct {
+		sent, withheld *posting.Record
+		difference     uint64
+	}{{ties[0], ties[1], 0}, {ties[1], ties[0], 1}} {
+		p := stormPool(shard.Top())
+		if err := p.take(t.Context(), &wire.Page{Records: [][]byte{c.sent.Raw}}, p.low, p.high); err != nil {
+			t.Fatal(err)
+		}
+		honest := &wire.Page{Refs: []wire.Ref{refOf(c.sent), refOf(c.withheld)}}
+		honest.Ties = []uint64{wire.RestOf(c.sent.Sum) + c.difference}
+		reached := p.reachOf(honest, c.sent.ID.Order()).floor.Compare(c.sent.ID) <= 0
+		if isTwin := c.difference != 0; reached == isTwin {
+			t.Errorf("twin: %t, and the page reaches it: %t", isTwin, reached)
+		}
+	}
+}

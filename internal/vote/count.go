@@ -33,6 +33,17 @@ type Outcome struct {
 	// Cast is when the oldest vote was. Both are network times.
 	Cast, AsOf time.Time
 	Voters     []peerid.ID
+
+	counted wire.Ballot
+}
+
+// ShowsOrder reports whether two results are sure to be in the candidates' order. That takes more votes for both than
+// there can be liars, or all that the second has: if it is due, one of those is honest.
+func (o *Outcome) ShowsOrder(first, second wire.Ref) bool {
+	b := o.counted
+	i, j := slices.Index(b.Candidates, first), slices.Index(b.Candidates, second)
+	both := quorum.Count(b.Votes, func(v wire.Vote) bool { return lists(v, i) && lists(v, j) })
+	return both >= min(toOmit, votesFor(b, j))
 }
 
 // Count returns the outcome of the holders' votes in a genuine ballot, and false if they are too few.
@@ -60,7 +71,7 @@ func Count(b wire.Ballot, content shard.Content, holders lease.Set) (Outcome, bo
 
 // commonGround returns what all votes cover: an outcome without results, and a number of the candidates.
 func commonGround(b wire.Ballot) (o Outcome, end int) {
-	o.Voters, end = votersOf(b.Votes), len(b.Candidates)
+	o.counted, o.Voters, end = b, votersOf(b.Votes), len(b.Candidates)
 	o.Cast = time.UnixMilli(b.Votes[0].CastMS)
 	o.AsOf = o.Cast
 	for _, v := range b.Votes {

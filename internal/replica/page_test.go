@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+func TestAPageGivesTheWholeSumsOfReferencesThatTiesFollow(t *testing.T) {
+	entries := []shard.Entry{{Shard: storm, Record: must(alice.Post(noon.Add(time.Second), "storm"))}}
+	for _, text := range []string{"storm one", "storm two", "storm three"} {
+		entries = append(entries, shard.Entry{Shard: storm, Record: must(alice.Post(noon, text))})
+	}
+	st, read := storeOf(t, entries), wire.Read{Shard: storm, High: shard.Top(), Limit: 10}
+	posts := pageOf(t, st, read).Records
+	want := []uint64{wire.RestOf(posting.SumOf(posts[1])), wire.RestOf(posting.SumOf(posts[2]))}
+	read.Brief = true
+	if got := pageOf(t, st, read).Ties; !slices.Equal(got, want) {
+		t.Errorf("got %x, want %x", got, want)
+	}
+}
