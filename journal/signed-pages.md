@@ -110,4 +110,4 @@ Not traced: those gaps, two bursts of flags 15 and 21 s into the event, and the 
 A vote signs only the order of its own list, so a relay could place candidates that no vote lists together as it liked. With one holder it could hide a person, and with three a post, with no flag.
 Results that are not ranked must now be newest first, and a ballot with a cut list ends at the last candidate that every vote lists. Signing the rank of each list's end would also have done, but needs a new field.
 Three holders and a relay can still hide posts that are tied with a page's last, as an expected failure shows. They may be able to hide people too, which no test has shown.
-A reference does not say how ties are ordered. Ending the page above the tie would flag a hot query whose newest posts come from an import with only dates, so the cure is a longer reference. Neither is built.
+A reference does not say how ties are ordered. Ending the page above the tie would flag a hot query whose newest posts come from an import with only dates, so the cure is a longer reference. Neither was built: [relays now send the whole tie](bug-short-references-hide-ties.md).

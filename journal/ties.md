@@ -21,7 +21,7 @@ any author could do it to any word. Four parts of the design had taken a time to
 | The order of the list | Chosen. It costs nothing: an unresolved reference lies below whatever the page listed before it. |
 
 What remains: two posts of one time whose sums agree in eight bytes (2^32 tries) have one reference. A hostile replica that
-is the only one to send records in time could use such a pair to hide a post of that same microsecond.
+is the only one to send records in time could use such a pair to hide a post of that same microsecond. That was [fixed later](bug-short-references-hide-ties.md).
 
 ## Dividing a microsecond
 

@@ -36,6 +36,7 @@ func (c *Client) Link() Link {
 	return Link{
 		Self: e.ID(), Typical: e.TypicalRTT(), Late: e.LateRTT(), Strained: e.Strained(), Thin: e.Thin(),
 		Members: c.Overlay.Sizes().Network, Distrusted: c.Overlay.Distrusted, Rules: c.Overlay.Rules(),
+		ClockLag: c.Overlay.ClockLag(),
 	}
 }
 

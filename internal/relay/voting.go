@@ -56,7 +56,7 @@ func (r *Relay) searchAndVote(t *topic, held []*posting.Record) *relayPage {
 		return nil
 	}
 	if report.Sure {
-		report.Cast = r.Verifier.Now()
+		report.Cast = r.Verifier.Now().Add(min(r.Overlay.ClockLag(), 0)) // or a fast clock would make it last longer
 		v := wire.Vote{
 			Floor: report.Floor, Cut: report.Cut,
 			CastMS: report.Cast.UnixMilli(), AgeMS: uint32(hot.Age(report.AsOf).Milliseconds()),

@@ -2,6 +2,7 @@ package search
 
 import (
 	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -13,11 +14,22 @@ import (
 
 func (g *gather) noteClock(route overlay.Route) {
 	lead := route.Wall.Sub(g.networkNow())
+	g.leads = append(g.leads, lead)
 	if g.lag = max(g.lag, lead); lead > wire.MaxLag {
 		g.laterClocks++
 	} else if lead >= -wire.MaxLag {
 		g.onTime = append(g.onTime, route.From.ID)
 	}
+}
+
+// knownLag is how far the reader's time is behind that of most peers, or of most contacts if it has just been paused.
+// One contact's word would let that one make all votes too old.
+func (g *gather) knownLag() time.Duration {
+	lag := max(g.Link.ClockLag, 0)
+	if len(g.leads) == 0 {
+		return lag
+	}
+	return max(lag, slices.Sorted(slices.Values(g.leads))[(len(g.leads)-1)/2])
 }
 
 // isTimeBorneOut reports whether a relay's page may be judged by the reader's time. That relay must agree with it, and

@@ -114,7 +114,8 @@ func (g *gather) proven(a pageAnswer) (hot.Page, bool) {
 	page, now := g.offered.pageOf(&a.Body), g.networkNow()
 	if len(a.Body.Ballot.Votes) > 0 {
 		receipt := hot.Receipt{
-			Read: &g.read, Matcher: g.pool.matcher, Wanted: g.wanted, Asked: a.Asked, Now: g.Now, NetworkNow: now,
+			Read: &g.read, Matcher: g.pool.matcher, Wanted: g.wanted, Asked: a.Asked, Now: g.Now,
+			NetworkNow: now.Add(g.knownLag()),
 		}
 		if signed, ok := receipt.Signed(page, &a.Body, append(g.Holders(), g.holders...)); ok {
 			return signed, true
