@@ -48,7 +48,9 @@ func TestSurvivorsRecoverWithinAMinuteOfARetirement(t *testing.T) {
 				for i, word := range words {
 					kept := quorum.Count(c.RankedAt(word)[:ring.Replicas], func(p *Peer) bool { return p.Up }) >= ring.Quorum
 					answer := Must(left[i%len(left)].Search(c.Ctx, api.Request{Query: word}))
-					if answer.Partial == kept || kept && len(answer.Results) != 1 {
+					// Survivors that are no majority cannot know what the others went on to save.
+					sure := kept && 2*story.lost < story.size
+					if answer.Partial && sure || !answer.Partial && !kept || kept && len(answer.Results) != 1 {
 						t.Errorf("%s kept a majority: %t; %d results, partial: %t", word, kept, len(answer.Results), answer.Partial)
 					}
 				}
