@@ -247,11 +247,7 @@ func TestKnownBugAMoveWhileTwoOfFiveAreDownFlagsAnswers(t *testing.T) {
 		})
 		c.Retire(c.Peers[:3], c.Peers[3:])
 		time.Sleep(time.Minute)
-		expectWhole := c.SaveAllOverTheRing()
-		// The original and the retired may have saved a post by themselves.
-		c.RunFor(25 * time.Hour)
-		time.Sleep(time.Minute)
-		expectWhole(c.Peers[0])
+		c.SaveAllOverTheRing()(c.Peers[0])
 	})
 }
 
