@@ -247,7 +247,11 @@ func TestKnownBugAMoveWhileTwoOfFiveAreDownFlagsAnswers(t *testing.T) {
 		})
 		c.Retire(c.Peers[:3], c.Peers[3:])
 		time.Sleep(time.Minute)
-		c.SaveAllOverTheRing()(c.Peers[0])
+		expectWhole := c.SaveAllOverTheRing()
+		// For all that the others know, the original and the retired have saved a post by themselves.
+		c.RunFor(25 * time.Hour)
+		time.Sleep(time.Minute)
+		expectWhole(c.Peers[0])
 	})
 }
 
