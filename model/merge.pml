@@ -29,6 +29,8 @@
 #define DISTRUST_RESTART  15
 #define NO_RIVAL_SET      16
 #define KEEP_UNTIL_WHOLE  17
+#define RETIRED_UNHEARD   18
+#define RETIRING_BREAKS   19
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -62,6 +64,7 @@ byte caller, fellow;
 
 bit confirmed;  /* the set may save writes, and may go on doing so after the heal */
 byte acks, holders, restarted;
+bit retiring;   /* operators retire whoever does not answer */
 byte sealed;    /* those that take no more writes for the far side's set */
 
 /* Masks of the caller and the fellow. */
@@ -89,6 +92,9 @@ byte i, present, walked, constants, unheard, namers;
 /* The caller knows the baseline, but may have dropped lost replicas before its doubt began. */
 #define callerKnows(p) (!has(newcomers, p) && \
 	(cut == LOST && has(set, p) -> rule(OWED_MEMBERS) : rule(OWN_ABSENTEES)))
+
+/* Where the caller's history lists every set, the retired count only in those that it owes. */
+#define excused(p) (retiring && (cut == LOST -> !has(set, p) : !rule(RETIRED_UNHEARD)))
 
 inline drawCut() {
 	if
@@ -125,9 +131,10 @@ inline notice(p) {
 	printf("peer %d is no longer whole\n", p)
 }
 
+/* If it has retired the far side, nobody is left to tell it of its eviction. */
 inline comeBack(p) {
 	back = back | one(p);
-	broken = broken | (cut != HALVES && rule(EVICTION_BREAKS) -> one(p) : 0);
+	broken = broken | (cut != HALVES && (retiring -> rule(RETIRING_BREAKS) : rule(EVICTION_BREAKS)) -> one(p) : 0);
 	printf("peer %d is whole again\n", p)
 }
 
@@ -155,7 +162,7 @@ inline callRoll() {
 	present = present & walked;
 	for (i : 0 .. PEERS - 1) {
 		namers = (cut != LOST && has(far, i) && rule(OTHERS_ABSENTEES) -> present & far & ~before(i) : 0);
-		unheard = unheard + (!has(present, i) &&
+		unheard = unheard + (!has(present, i) && !excused(i) &&
 			(has(walked, i) || cut == LOST && has(set, i)) && (callerKnows(i) || count(namers) >= 2))
 	}
 	unheard = unheard + ((present & restarted) != 0 && rule(DISTRUST_RESTART));
@@ -186,6 +193,7 @@ active proctype range() {
 end:	do
 	:: d_step { saved && unflagged && !has(copied, caller) -> assert(false) }
 	:: d_step { !confirmed && mayConfirm -> confirmed = 1; printf("the far side may save writes\n") }
+	:: d_step { saved && cut != HALVES -> retiring = 1; printf("the silent are retired from now on\n") }
 	NEAR(caller, fellow) NEAR(fellow, caller)
 	FAR(0) FAR(1) FAR(2) FAR(3) FAR(4) FAR(5) FAR(6)
 	:: d_step { saved && holders != 0 && (unflagged || !rule(KEEP_UNTIL_WHOLE)) -> holders = 0; printf("the far side drops the post\n") }

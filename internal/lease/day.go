@@ -48,7 +48,7 @@ func (s State) Age(wall time.Time) State {
 		s.Owed, s.Forced, s.DoubtUntil, s.Waited.Doubt, s.Rooted, s.Proven = nil, nil, 0, 0, true, s.Active
 	}
 	if wall.Unix() >= s.BrokenUntil && s.Waited.Broken >= DoubtLasts {
-		s.BrokenUntil, s.Waited.Broken = 0, 0
+		s.BrokenUntil, s.Waited.Broken, s.OnlySplit = 0, 0, false
 	}
 	if !s.Partial() {
 		s.SureAt = 0

@@ -26,6 +26,8 @@ type History struct {
 	// BrokenUntil is the Unix time until which answers are partial, because other peers may have re-formed
 	// the set without this one's knowledge; else 0. Rooted then holds only of the writes before SureAt.
 	BrokenUntil int64 `cbor:"-"`
+	// OnlySplit says that the peer kept a majority throughout the break, so that no other side had one.
+	OnlySplit bool `cbor:"-"`
 	// SureAt is, in doubt or after a break, the Unix time at which no set was unknown yet.
 	SureAt int64 `cbor:"-"`
 	// Waited holds each mark beyond its date, until replicas have been running for a day of it.
@@ -62,7 +64,7 @@ type State struct {
 	Since time.Duration
 	// AsOf is the time before which every saved write is here.
 	AsOf time.Duration
-	// called is the latest DoubtUntil that a roll call of this peer has answered.
+	// called is the latest DoubtUntil that a roll call of this peer has answered, under the set that it names.
 	called int64
 }
 
@@ -86,6 +88,7 @@ func (s *State) Writable(now time.Duration) bool {
 func (s State) Rename(named Set, now time.Duration) State {
 	if before := s.History; !s.Named.Same(named) {
 		s.Open, s.Since, s.Left = without(union(s.Open, s.Named), named), max(s.Since, now), nil
+		s.called = 0 // a set that others still owe may have been back, and keeps its date if it is lost again
 		for _, open := range s.Open {
 			s.Left = append(s.Left, min(before.leftAt(slices.IndexFunc(before.Open, open.Same)), s.Since))
 		}
@@ -148,7 +151,7 @@ func (h *History) doubt(wall time.Time, stuck time.Duration) {
 
 // Equal reports whether two histories say the same. Either's Waited then holds for both.
 func (h *History) Equal(other *History) bool {
-	return h.Rooted == other.Rooted && h.Informed == other.Informed &&
+	return h.Rooted == other.Rooted && h.Informed == other.Informed && h.OnlySplit == other.OnlySplit &&
 		h.Proven == other.Proven && h.Active == other.Active && h.ProvenIn == other.ProvenIn &&
 		h.DoubtUntil == other.DoubtUntil && h.BrokenUntil == other.BrokenUntil && h.SureAt == other.SureAt &&
 		slices.Equal(h.Left, other.Left) && slices.EqualFunc(h.Forced, other.Forced, Set.Same) &&

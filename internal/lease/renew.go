@@ -101,12 +101,17 @@ func (s *State) usable(self Self, reports []Report, now time.Duration) []Report 
 	}
 	usable := append(make([]Report, 0, len(reports)+1), own)
 	for _, r := range reports {
-		if r.Asked >= s.Since && now-r.Asked < Term {
+		if s.counts(r, now) {
 			usable = append(usable, s.discount(r))
 		}
 	}
 	slices.SortStableFunc(usable, func(a, b Report) int { return cmp.Compare(b.Asked, a.Asked) })
 	return usable
+}
+
+// counts reports whether a poll is recent, and from since the peer named its set.
+func (s *State) counts(r Report, now time.Duration) bool {
+	return r.Asked >= s.Since && now-r.Asked < Term
 }
 
 // demands returns what the peer would settle for with the voters' leave, the best first.

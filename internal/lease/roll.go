@@ -37,11 +37,13 @@ type Attendance struct {
 	// Starts is how many of its runs have begun since the break. If any has, Disk is its lineage.
 	Starts uint8   `cbor:"7,keyasint,omitzero"`
 	Disk   Lineage `cbor:"8,keyasint,omitzero"`
+	// Retired are the tags of the Absent that are gone for good.
+	Retired []uint32 `cbor:"9,keyasint,omitzero"`
 }
 
 // Within reports whether it lists no more than an answer may.
 func (a *Attendance) Within(maxAbsent int) bool {
-	return max(len(a.Absent), len(a.Stale)) <= maxAbsent && max(len(a.Next), len(a.Before)) <= MaxNext &&
+	return max(len(a.Absent), len(a.Stale), len(a.Retired)) <= maxAbsent && max(len(a.Next), len(a.Before)) <= MaxNext &&
 		int(a.Starts) <= len(a.Disk) && len(a.Disk) <= MaxRuns
 }
 
@@ -65,7 +67,7 @@ func (a *Attendance) Renew(later Attendance, place func(peerid.Peer) ring.Positi
 			a.Absent = append(slices.Clip(a.Absent), lost)
 		}
 	}
-	a.Next, a.Starts, a.Disk = later.Next, later.Starts, later.Disk
+	a.Next, a.Starts, a.Disk, a.Retired = later.Next, later.Starts, later.Disk, later.Retired
 }
 
 // Absentee is a peer that may have been storing until a Unix time.
@@ -79,9 +81,10 @@ type Absentee struct {
 // Present is a peer that has answered a roll call. It takes no more writes in the range but under our
 // set, and all that it held has been copied.
 type Present struct {
-	// Report has its history of the range, if Restarted.
+	// Report has when it was last asked, and its history of the range if Restarted.
 	Report
 	Attendance
+	Member standing.Member
 	// Restarted says that it has a history of the range, and has not caught up since it last started.
 	Restarted bool
 	// PushedOut says that it is neither a replica nor a standby, so it will not catch up, and will soon forget its history.
@@ -95,16 +98,20 @@ type Roll struct {
 	// Members are those of the view from the range onwards. Whole says that they go all the way round.
 	Members []standing.Member
 	Whole   bool
-	// Retired are gone for good. They count as unheard only in a set that is owed.
+	// Retired are gone for good. They are unheard like any others, wherever they can have saved writes.
 	Retired []standing.Member
 	// Present has the caller first.
 	Present []Present
 	Place   func(peerid.Peer) ring.Position
+	// Now is the time on the lease clock.
+	Now time.Duration
 }
 
 // Break notes that other peers may have re-formed the set at any time since sureAt.
-func (s State) Break(sureAt int64, wall time.Time) State {
+// onlySplit says that this peer has had a majority all along.
+func (s State) Break(sureAt int64, wall time.Time, onlySplit bool) State {
 	if s.Rooted {
+		s.OnlySplit = onlySplit && (s.BrokenUntil == 0 || s.OnlySplit)
 		s.SureAt = earlier(s.RollSince(), max(sureAt, 1))
 		s.BrokenUntil, s.Waited.Broken, s.called = wall.Add(DoubtLasts).Unix(), 0, 0
 	}
@@ -117,12 +124,17 @@ func (h *History) inherit(group []Report) {
 		switch r := &group[i].History; {
 		case !r.Rooted || h.anchors(unbroken) && !r.anchors(unbroken):
 		case !h.Rooted || r.anchors(unbroken) && !h.anchors(unbroken):
-			h.Rooted, h.BrokenUntil, h.SureAt = true, r.BrokenUntil, r.SureAt
+			h.Rooted, h.BrokenUntil, h.SureAt, h.OnlySplit = true, r.BrokenUntil, r.SureAt, r.OnlySplit
 		default:
 			h.BrokenUntil, h.SureAt = max(h.BrokenUntil, r.BrokenUntil), max(h.SureAt, r.SureAt)
+			h.OnlySplit = h.OnlySplit || r.OnlySplit
 		}
 	}
 }
+
+// listsEverySet reports whether no majority can have formed a set that the history lacks. A roll call still hears
+// whom it can, against liars and old disks. But the retired then matter only where they are owed.
+func (h *History) listsEverySet() bool { return !h.Reformed() && (h.BrokenUntil == 0 || h.OnlySplit) }
 
 // RollSince returns the Unix time since which a roll call must account for everyone, or 0 if
 // there is no partial mark that one could end.
@@ -168,8 +180,9 @@ func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
 	progress.Ask = t.ask
 	progress.Unheard = unheard + max(restored, distrusted(roll.Present, unheard > 0, t.missesOnlyTheRetired()))
 	if done && progress.Unheard < ring.Quorum && !slices.ContainsFunc(s.Owed, roll.mostlyCopies) {
-		s.History, s.called = Founded(nil).History, wall.Add(DoubtLasts).Unix()
-	} else if done && unheard < ring.Quorum {
+		return s.conclude(roll, progress, wall)
+	}
+	if done && unheard < ring.Quorum {
 		// Only restarts are in the way, and those peers may have caught up since they answered. Or a fellow has only heard a later run.
 		for _, m := range roll.Members {
 			if p := present[Tag(m.ID)]; p != nil && (p.Restarted || p.fellBack(roll.Present, true)) && p != &roll.Present[0] && !slices.Contains(progress.Ask, m) {
@@ -178,6 +191,32 @@ func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
 		}
 	}
 	return s, progress
+}
+
+// conclude ends the partial mark on answers that would suffice, unless too many of them have run out.
+func (s State) conclude(roll Roll, progress Progress, wall time.Time) (State, Progress) {
+	asOf := s.AsOf
+	for _, p := range roll.Present[1:] {
+		if !s.MaySaveUnseen(p.From) {
+			continue
+		}
+		progress.Ask = append(progress.Ask, p.Member)
+		if s.counts(p.Report, roll.Now) {
+			asOf = min(asOf, p.Asked)
+		} else {
+			progress.Unheard++
+		}
+	}
+	if progress.Unheard < ring.Quorum {
+		s.History, s.AsOf, s.called = Founded(nil).History, asOf, wall.Add(asOf-roll.Now+DoubtLasts).Unix()
+	}
+	return s, progress
+}
+
+// MaySaveUnseen reports whether a peer can have saved writes since it answered, which no lease of ours has brought.
+// Its answer then runs out as a report does. With the voters' leave, only the sets that are owed have such writes.
+func (h *History) MaySaveUnseen(id peerid.ID) bool {
+	return h.Reformed() || slices.ContainsFunc(h.Owed, func(owed Set) bool { return owed.Has(id) })
 }
 
 // tally is who has answered a roll call, and who has not, by their tags.
@@ -214,8 +253,7 @@ func (s *State) countNamed(t *tally, lone bool) {
 		}
 	}
 	for _, a := range s.absentees(t.roll, t.walked, lone) {
-		retired := slices.ContainsFunc(t.roll.Retired, func(m standing.Member) bool { return Tag(m.ID) == a.Peer })
-		if retired || t.counted(a.Peer) {
+		if t.counted(a.Peer) || s.listsEverySet() && t.roll.isRetired(a.Peer) {
 			continue
 		}
 		t.unheard[a.Peer] = true
@@ -224,6 +262,10 @@ func (s *State) countNamed(t *tally, lone bool) {
 			t.ask = append(t.ask, t.guides[i].Member)
 		}
 	}
+}
+
+func (roll *Roll) isRetired(tag uint32) bool {
+	return slices.ContainsFunc(roll.Retired, func(m standing.Member) bool { return Tag(m.ID) == tag })
 }
 
 // guide is a member on whose word a call has stepped over a gap beyond the caller's table.
@@ -295,7 +337,7 @@ func (s *State) absentees(roll Roll, arc ring.Arc, lone bool) (lost []Absentee) 
 	namedBy := map[uint32]peerid.ID{}
 	for i, p := range roll.Present {
 		for _, a := range p.Absent {
-			if a.Until < s.RollSince() || !arc.Contains(a.Pos) {
+			if a.Until < s.RollSince() || !arc.Contains(a.Pos) || s.listsEverySet() && slices.Contains(p.Retired, a.Peer) {
 				continue
 			}
 			if other, named := namedBy[a.Peer]; i == 0 || lone && !slices.Contains(p.Stale, a.Peer) || named && other != p.From {

@@ -15,7 +15,7 @@ import (
 // The cut came ten minutes before noon. Peer n is the nth after the range, and peer 0 calls the roll.
 var (
 	cutAt  = noon.Add(-10 * time.Minute).Unix()
-	broken = Founded(oldSet).Break(cutAt, noon)
+	broken = Founded(oldSet).Break(cutAt, noon, false)
 )
 
 func placeOf(p peerid.Peer) ring.Position { return ring.Position(p.ID[0]) + 1 }
@@ -33,7 +33,10 @@ func rollOf(n int, silent ...int) Roll {
 	for i, p := range setOf(span(0, n)...) {
 		roll.Members = append(roll.Members, standing.Member{Peer: p, Pos: placeOf(p)})
 		if !slices.Contains(silent, i) {
-			roll.Present = append(roll.Present, Present{Report: Report{From: p.ID}, Attendance: Attendance{Enrolled: 1, Next: setOf((i+1)%n, (i+2)%n, (i+3)%n)}})
+			roll.Present = append(roll.Present, Present{
+				Report: Report{From: p.ID}, Member: roll.Members[i],
+				Attendance: Attendance{Enrolled: 1, Next: setOf((i+1)%n, (i+2)%n, (i+3)%n)},
+			})
 		}
 	}
 	return roll
@@ -253,7 +256,7 @@ func TestANewcomerInheritsItsFellowsBreak(t *testing.T) {
 
 func TestASecondBreakKeepsTheFirstsStartAndEndsAfterADay(t *testing.T) {
 	later := noon.Add(time.Hour)
-	s := broken.Break(later.Unix(), later).Wait(DoubtLasts)
+	s := broken.Break(later.Unix(), later, false).Wait(DoubtLasts)
 	if s.RollSince() != cutAt {
 		t.Errorf("a roll call would overlook the first %d s", s.RollSince()-cutAt)
 	}

@@ -26,12 +26,12 @@ func (r *roll) same(other *roll) bool {
 }
 
 // noteBreak marks the stretches in which others may have gone on without this peer since sureAt.
-func (t *table) noteBreak(which func(*stretch) bool, sureAt int64, wall time.Time) {
+func (t *table) noteBreak(which func(*stretch) bool, sureAt int64, wall time.Time, onlySplit bool) {
 	for i := range t.stretches {
 		if s := &t.stretches[i]; which(s) {
-			s.State, s.roll = s.Break(sureAt, wall), roll{}
+			s.State, s.roll = s.Break(sureAt, wall, onlySplit), roll{}
 			if s.confirmed != nil {
-				s.confirmed = new(s.confirmed.Break(sureAt, wall))
+				s.confirmed = new(s.confirmed.Break(sureAt, wall, onlySplit))
 			}
 		}
 	}
@@ -52,7 +52,7 @@ func (l *leasing) callRolls(t *table, stands standing.Report, now time.Duration)
 	l.calling = false
 	for i := range t.stretches {
 		s := &t.stretches[i]
-		if stands.Level != standing.Whole || !s.held() || s.RollSince() == 0 {
+		if stands.Level != standing.Whole || !s.held() || s.RollSince() == 0 || l.mayHaveRivals(s, stands) {
 			s.roll = roll{}
 			continue
 		}
@@ -72,7 +72,7 @@ func (l *leasing) callRolls(t *table, stands standing.Report, now time.Duration)
 		markPushedOut(present, known.Members)
 		state, progress := s.Call(lease.Roll{
 			From: s.Lo, Members: known.Members, Whole: known.Whole, Retired: known.Retired,
-			Present: present, Place: l.Rules.Position,
+			Present: present, Place: l.Rules.Position, Now: now,
 		}, l.Clock.Now())
 		if len(progress.Ask) != len(s.roll.ask) || !state.Partial() {
 			l.Log.Debug("called the roll", "to", s.Hi, "whole", !state.Partial(), "present", len(s.roll.present), "constant", progress.Constant, "unheard", progress.Unheard, "asking", len(progress.Ask))
@@ -109,7 +109,8 @@ func (l *leasing) takeAttendance(s *stretch) {
 		if uncopied, _ := l.repair.uncopied(p.source, s.span); uncopied {
 			continue
 		}
-		present, rival := lease.Present{Report: lease.Report{From: m.ID}, Attendance: *p.attendance}, false
+		present := lease.Present{Report: lease.Report{From: m.ID, Asked: p.asked}, Attendance: *p.attendance, Member: m}
+		rival := false
 		for _, reported := range p.stretches {
 			if _, hit := overlap(reported.Span, s.span); hit && !reported.Bare {
 				if rival = rival || reported.Named != s.name; !reported.History.Proven {
@@ -125,6 +126,9 @@ func (l *leasing) takeAttendance(s *stretch) {
 			known := &s.roll.present[i]
 			known.Renew(present.Attendance, l.Rules.Position, l.Clock.Now())
 			known.Restarted = known.Restarted && (present.Restarted || rival)
+			if !rival && s.MaySaveUnseen(m.ID) { // its disk may since have lost those writes
+				known.Report, known.Restarted, known.CopyUntil = present.Report, present.Restarted, present.CopyUntil
+			}
 		} else if !rival && (p.memory != nil || !present.Restarted) {
 			s.roll.present = append(slices.Clip(s.roll.present), present)
 		}
@@ -158,6 +162,9 @@ func (r *Replica) attendance(known standing.Roll, stands standing.Report, since 
 		answer.Absent = append(answer.Absent, lease.Absentee{Peer: lease.Tag(a.ID), Pos: a.Pos, Until: a.Until})
 		if a.Stale {
 			answer.Stale = append(answer.Stale, lease.Tag(a.ID))
+		}
+		if slices.Contains(known.Retired, a.Member) {
+			answer.Retired = append(answer.Retired, lease.Tag(a.ID))
 		}
 	}
 	return answer

@@ -272,9 +272,10 @@ type savedStretch struct {
 
 // savedVotes is the rest of a savedStretch.
 type savedVotes struct {
-	Forced   []lease.Set `cbor:"1,keyasint,omitzero"`
-	Informed bool        `cbor:"2,keyasint,omitzero"`
-	Bare     bool        `cbor:"3,keyasint,omitzero"`
+	Forced    []lease.Set `cbor:"1,keyasint,omitzero"`
+	Informed  bool        `cbor:"2,keyasint,omitzero"`
+	Bare      bool        `cbor:"3,keyasint,omitzero"`
+	OnlySplit bool        `cbor:"4,keyasint,omitzero"`
 }
 
 // MarkFounded records that a store holds every write for its peer's window, as a founder's does.
@@ -302,7 +303,9 @@ func (t *table) save(st store.Store, run uint32) error {
 		broken = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(broken, uint64(history.BrokenUntil)), uint64(history.SureAt))
 		waited = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(waited, uint64(history.Waited.Doubt)), uint64(history.Waited.Broken))
 		saved.Stretches = append(saved.Stretches, savedStretch{Span: s.span, Named: s.firm().Named, History: history})
-		votes = append(votes, savedVotes{Forced: history.Forced, Informed: history.Informed, Bare: s.bare})
+		votes = append(votes, savedVotes{
+			Forced: history.Forced, Informed: history.Informed, Bare: s.bare, OnlySplit: history.OnlySplit,
+		})
 	}
 	encodedVotes, err := codec.Marshal(votes)
 	if err != nil {
@@ -356,7 +359,7 @@ func loadTable(st store.Store, now time.Duration) (t *table, founded bool, err e
 			votes = append(votes, s.upgrade())
 		}
 		state := lease.State{Named: s.Named, History: s.History}
-		state.Forced, state.Informed = votes[i].Forced, votes[i].Informed
+		state.Forced, state.Informed, state.OnlySplit = votes[i].Forced, votes[i].Informed, votes[i].OnlySplit
 		t.stretches = append(t.stretches, stretch{
 			span: s.Span, State: state.Restarted(now + quorum.AnswerLife),
 			name: s.Named.Name(), writeName: s.Named.Replicas().Name(), bare: votes[i].Bare,

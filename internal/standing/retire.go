@@ -59,7 +59,7 @@ func (s *State) presence(st *seat, now Time) Presence {
 	}
 }
 
-// retired reports whether it was dropped on the operators' word, and so with no date that a roll call would heed.
+// retired reports whether it was dropped on the operators' word, and so with no day to wait for.
 func (st *seat) retired() bool { return st.forGood && !st.listed && st.left.Unix <= 1 }
 
 func (st *seat) isActive(now Time) bool { return st.activeAt != 0 && now.Elapsed-st.activeAt < Term }
@@ -153,10 +153,17 @@ func (s *State) Retire(words map[peerid.ID]Word, now Time) (retired []Member) {
 		return nil
 	}
 	s.noteHoldings(slices.DeleteFunc(slices.Clone(retired), func(m Member) bool { return !s.find(m).live }))
+	level, _ := s.At(now.Elapsed)
 	for _, m := range retired {
 		st := s.find(m)
+		if dayIsOver := s.found != CutOff && !st.live && st.longGone(now); !dayIsOver {
+			st.storedUntil = st.mayHaveStoredUntil(now)
+		}
 		st.forGood = true
 		s.giveUp(st, now)
+	}
+	if level == CutOff {
+		s.breaks++ // they may have gone on without this peer, and nobody is left to say so
 	}
 	if t.silent == 0 && !slices.ContainsFunc(t.words, func(w Word) bool { return !w.Borrowed }) {
 		s.Lapse() // nobody is left to lend, so the table becomes a baseline

@@ -54,9 +54,9 @@ type packedStretch struct {
 }
 
 // flags are in the order of their bits.
-func (s *Stretch) flags() [7]*bool {
+func (s *Stretch) flags() [8]*bool {
 	h := &s.History
-	return [...]*bool{&h.Rooted, &h.Proven, &h.Active, &s.Leased, &s.Bare, &h.Informed, &s.Proposed}
+	return [...]*bool{&h.Rooted, &h.Proven, &h.Active, &s.Leased, &s.Bare, &h.Informed, &s.Proposed, &h.OnlySplit}
 }
 
 // MarshalCBOR encodes the report, and an empty one as null.

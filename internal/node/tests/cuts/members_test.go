@@ -50,7 +50,7 @@ func TestSurvivorsRecoverWithinAMinuteOfARetirement(t *testing.T) {
 					answer := Must(left[i%len(left)].Search(c.Ctx, api.Request{Query: word}))
 					// Survivors that are no majority cannot know what the others went on to save.
 					sure := kept && 2*story.lost < story.size
-					if answer.Partial && sure || !answer.Partial && !kept || kept && len(answer.Results) != 1 {
+					if answer.Partial == sure || kept && len(answer.Results) != 1 {
 						t.Errorf("%s kept a majority: %t; %d results, partial: %t", word, kept, len(answer.Results), answer.Partial)
 					}
 				}

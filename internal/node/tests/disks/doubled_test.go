@@ -354,3 +354,22 @@ func TestKnownBugCopiesOfTwoReplicasHideAPostOfACutsFirstSeconds(t *testing.T) {
 		return bug
 	})
 }
+
+func TestWhatOriginalsSavedWithTwoRetiredMembersIsFlaggedAsMissing(t *testing.T) {
+	OverDays(t, 7, 0, func(_ *testing.T, c *Calendar) {
+		time.Sleep(time.Minute)
+		ranked := c.RankedAt("storm")
+		three, restored, dead := ranked[:3], ranked[3:5], ranked[5:]
+		restore := copyFolders(restored...)
+		heal := c.CutOff(three)
+		time.Sleep(time.Minute)
+		posts := []api.Receipt{c.Save(dead[0], api.Draft{Text: "storm"})}
+		c.KillAll(ranked[3:])
+		restore()
+		heal()
+		startAll(c, restored)
+		time.Sleep(time.Minute)
+		c.Retire(ranked[:5], dead)
+		c.NeverWrong(2*time.Minute, three, posts)
+	})
+}

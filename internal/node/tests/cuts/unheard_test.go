@@ -1,0 +1,109 @@
+package cuts_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+)
+
+// In these stories each writer goes once its post is saved, so that it cannot put the post back.
+
+func putToSleep(peers []*Peer) (wake func()) {
+	set := func(state simnet.State) {
+		for _, p := range peers {
+			p.Host.SetState(state)
+		}
+	}
+	set(simnet.Asleep)
+	return func() { set(simnet.Awake) }
+}
+
+func TestAnswersToARollCallDoNotEndALaterDoubt(t *testing.T) {
+	OverDays(t, 16, 0, func(t *testing.T, c *Calendar) {
+		ranked := c.RankedAt("storm")
+		fellows, island, readers := ranked[3:5], ranked[5:8], ranked[14:]
+		writer := c.Phone()
+		wake := putToSleep(ranked[:3])
+		time.Sleep(time.Minute)
+		posts := []api.Receipt{c.Save(writer, api.Draft{Text: "storm"})}
+		time.Sleep(Due)
+
+		others := slices.Concat(ranked[:5], ranked[8:])
+		c.Part([]*Peer{writer}, fellows)
+		// One goes first, so that the rest are soon done with evicting, and are only briefly without a lease.
+		healFirst := c.Part(island[2:], others)
+		time.Sleep(3 * time.Second)
+		heal := c.Part(island, others)
+		posts = append(posts, Must(writer.Publish(c.Ctx, api.Draft{Text: "storm!"})))
+		if c.Kill(writer); posts[1].State != api.Saved {
+			t.Fatal("the three have not saved the post within their leases")
+		}
+		time.Sleep(25 * time.Second)
+		wake()
+		c.NeverWrong(time.Minute, readers, posts)
+		healFirst()
+		if heal(); !c.NeverWrong(time.Minute, readers, posts) {
+			t.Error("answers are flagged a minute after the cut")
+		}
+	})
+}
+
+// Five sleepers of eleven are most of a range's voters, and so need not even re-form its set.
+func TestWhatARetiredMajoritySavedIsFlaggedAsMissing(t *testing.T) {
+	for _, size := range []int{7, 11} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			OverDays(t, size, 0, func(t *testing.T, c *Calendar) {
+				time.Sleep(time.Minute)
+				ranked, words := c.RankedAt("storm"), append(Numbered("word", 20), "storm")
+				sleepers, most := ranked[:size/2], ranked[size/2:]
+				wake := putToSleep(sleepers)
+				time.Sleep(time.Minute)
+				c.Save(most[0], api.Draft{Text: strings.Join(words, " ")})
+				time.Sleep(Due)
+				c.KillAll(most)
+				wake()
+				time.Sleep(30 * time.Second)
+				c.Retire(sleepers, most)
+				for i := range 12 {
+					time.Sleep(Due)
+					if wrong := c.WrongAnswers(sleepers[i%len(sleepers)], words, 1); wrong > 0 {
+						t.Fatalf("%d whole answers lack the post", wrong)
+					}
+				}
+				c.Save(sleepers[0], api.Draft{Text: strings.Join(words, " ")})
+			})
+		})
+	}
+}
+
+func TestAPostOutlivesTheRetirementOfMostOfItsStandIns(t *testing.T) {
+	OverDays(t, 27, 0, func(t *testing.T, c *Calendar) {
+		time.Sleep(time.Minute)
+		ranked := c.RankedAt("storm")
+		voters, survivors, dead, rest := ranked[:9], ranked[9:11], ranked[11:16], ranked[16:]
+		writer := c.Phone()
+		wakeVoters := putToSleep(voters)
+		time.Sleep(time.Minute)
+		posts := []api.Receipt{c.Save(writer, api.Draft{Text: "storm"})}
+		time.Sleep(Due)
+		c.KillAll(append([]*Peer{writer}, dead...))
+		wakeSurvivors := putToSleep(survivors)
+		time.Sleep(20 * time.Second)
+		wakeVoters()
+		time.Sleep(20 * time.Second)
+		c.Retire(slices.Concat(voters, rest), dead)
+		c.NeverWrong(time.Minute, rest[:1], posts)
+
+		wakeSurvivors()
+		c.NeverWrong(time.Minute, rest[:1], posts)
+		if answer := Must(rest[0].Search(c.Ctx, api.Request{Query: "storm"})); len(answer.Results) != 1 {
+			t.Error("the post is not found, a minute after two of its replicas have woken")
+		}
+	})
+}
