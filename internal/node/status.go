@@ -118,7 +118,13 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 	report(2*roundTrip > search.Deadline, "slow_link",
 		fmt.Sprintf("A round trip to other peers takes %v, so answers may be partial and posts are slow.", roundTrip),
 		fmt.Sprintf("Use a quicker connection. From %v on, posts stay pending.", quorum.AnswerLife))
-	report(role == api.CatchingUp && level != standing.CutOff && !health.DiskFull && !stalled && version == nil, "catching_up", "The peer is copying its shards from its neighbours.",
+	banEnds, banned := o.BannedUntil()
+	report(banned, "banned",
+		fmt.Sprintf("Its neighbours found that this peer ignores writes or hides posts, so it stores nothing for another %v.",
+			banEnds.Sub(n.clock.Now()).Round(time.Second)),
+		"Check its disk and its connection. It can still search and publish, and joins again by itself.")
+	copying := role == api.CatchingUp && level != standing.CutOff && !health.DiskFull && !stalled && version == nil
+	report(copying && !banned, "catching_up", "The peer is copying its shards from its neighbours.",
 		"Wait. It can already search and publish.")
 	report(role == api.Storing && o.Thin(), "settling", "Peers that have left still count, so answers would be marked partial if another stopped now.",
 		"Stop no other peer until this has passed. "+

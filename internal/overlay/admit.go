@@ -96,8 +96,9 @@ func (o *Overlay) absorb(from peerid.Peer, facts []Fact, how delivery) {
 	}
 	for _, f := range news {
 		if f.Record.Peer.ID == o.id {
-			o.noticeTwin(f.Record)
-			o.takeOwn(f)
+			if o.noticeTwin(f.Record); o.believesOwn(from, f) {
+				o.takeOwn(f)
+			}
 		} else if len(f.Votes) > 0 {
 			o.takeVotes(f)
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/jury"
 	"github.com/murmur-search/murmur/internal/opcode"
@@ -81,6 +82,13 @@ func (o *Overlay) Banned(p peerid.Peer) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.banned(o.Place(p))
+}
+
+// BannedUntil returns the end of this peer's own ban, and whether it has one.
+func (o *Overlay) BannedUntil() (time.Time, bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return time.Unix(o.sentence(o.self.Pos).Ends, 0), o.banned(o.self.Pos)
 }
 
 // Neighbours reports whether a peer is a member, at that address, and near enough to share a jury with this one.

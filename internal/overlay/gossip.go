@@ -32,6 +32,7 @@ type gossip struct {
 	accusers map[peerid.ID]time.Duration   // when a vote of each was last found false
 	news     []Fact                        // yet to be forwarded to the watchers
 	proofs   int                           // candidates being asked
+	rumour   rumour
 
 	merges, tellings lanes
 }

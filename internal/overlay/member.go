@@ -132,8 +132,7 @@ func (o *Overlay) guessAddress() netip.AddrPort {
 	return netip.AddrPortFrom(ip, local.Port())
 }
 
-// takeOwn handles a fact about this peer. The votes are not counted: our view may be too old
-// to know the voters, and believing in an eviction costs only a new record.
+// takeOwn handles a fact about this peer. believesOwn has weighed its votes.
 func (o *Overlay) takeOwn(f Fact) {
 	if f.Record.Incarnation < o.own.record.Incarnation {
 		return

@@ -93,7 +93,8 @@ func (g *gate) serveLend(
 	admission := request.Body.Admission(g.r.Rules.Rate, len(role.Set))
 	slot := authorsSlot{record.Author, admission.Slot}
 	var signature []byte
-	heard := g.hasLapsedUnused(slot, role) && g.loans.hear(g.r.Rules.Position(from), slot, record.Sum, g.periodOver)
+	place := g.r.Rules.Position(g.r.Overlay.Caller(from))
+	heard := g.hasLapsedUnused(slot, role) && g.loans.hear(place, slot, record.Sum, g.periodOver)
 	if heard && g.needsLoan(ctx, record, request.Body.Lacking, from.ID) && g.loans.take(slot, record.Sum, g.periodOver) {
 		signature = g.sign(admission, record)
 	}

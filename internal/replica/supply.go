@@ -41,10 +41,10 @@ func (r *Replica) serveRepair() {
 	})
 }
 
-// nearby reports whether a peer's place is close enough to ours for it to need our data.
+// nearby reports whether a caller's place is close enough to ours for it to need our data.
 func (r *Replica) nearby(p peerid.Peer) bool {
 	self, _ := r.Overlay.Self()
-	view, at := r.Overlay.View(), r.Rules.Position(p)
+	view, at := r.Overlay.View(), r.Rules.Position(r.Overlay.Caller(p))
 	ahead, behind := view.Successors(self.Pos, lease.RollLength), view.Predecessors(self.Pos, lease.RollLength)
 	return len(ahead) < lease.RollLength || len(behind) < lease.RollLength ||
 		at-self.Pos <= ahead[lease.RollLength-1].Pos-self.Pos || self.Pos-at <= self.Pos-behind[lease.RollLength-1].Pos

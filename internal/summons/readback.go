@@ -10,7 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/jury"
 	"github.com/murmur-search/murmur/internal/lease"
-	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -43,12 +42,14 @@ func (c *Court) check(write *wire.Write) {
 	m, ok := c.Examine(s.Code, s.Request)
 	fellows := slices.DeleteFunc(slices.Clone(set), func(p peerid.Peer) bool { return p.ID == c.Endpoint.ID() })
 	rand.Shuffle(len(fellows), func(i, j int) { fellows[i], fellows[j] = fellows[j], fellows[i] })
-	if !ok || !c.hides(c.ctx, fellows[0], m) {
+	readers := c.drawReaders(m.At, fellows[0])
+	if !ok || !c.hides(c.ctx, fellows[0], m, readers) {
 		return
 	}
 	// One that hides a post gains nothing without accomplices.
 	for _, s.Replica = range fellows {
-		if (s.Replica == fellows[0] || c.hides(c.ctx, s.Replica, m)) && c.opened.allow(parties{against: s.Replica.ID}) {
+		hides := s.Replica == fellows[0] || c.hides(c.ctx, s.Replica, m, readers)
+		if hides && c.opened.allow(parties{against: s.Replica.ID}) {
 			accusation := s
 			if accusation.Precedent = c.findPrecedent(c.ctx, s, m); accusation.Precedent != nil {
 				c.work.Go(func() { c.prosecute(accusation) })
@@ -57,30 +58,38 @@ func (c *Court) check(write *wire.Write) {
 	}
 }
 
-// hides reports whether a replica has given a third peer a page that it was sure of, and that lacks a matter's post.
-func (c *Court) hides(ctx context.Context, replica peerid.Peer, m Matter) bool {
-	readers := c.readersOf(m.At)
-	if m.Hides == nil || len(readers) == 0 {
+// hides reports whether the next reader says that a replica was sure of a page that lacks a matter's post.
+func (c *Court) hides(ctx context.Context, replica peerid.Peer, m Matter, readers *jury.Readers) bool {
+	reader, ok := readers.Next()
+	if m.Hides == nil || !ok {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, jury.AnswerTime)
 	defer cancel()
 	ask := wire.ReadBack{Replica: replica, Named: m.Named, Shard: m.Shard, Post: m.Post}
-	reply, err := wire.ReadBackMethod.Call(ctx, c.Endpoint, readers[rand.N(len(readers))].Peer, ask)
-	return err == nil && reply.Serving && !reply.Body.Partial && m.Hides(&reply.Body)
+	reply, err := wire.ReadBackMethod.Call(ctx, c.Endpoint, reader, ask)
+	hidden := err == nil && reply.Serving && !reply.Body.Partial && m.Hides(&reply.Body)
+	if hidden {
+		readers.Accuses(reader.ID)
+	}
+	return hidden
 }
 
-func (c *Court) readersOf(at ring.Position) []overlay.Member {
+func (c *Court) drawReaders(at ring.Position, replica peerid.Peer) *jury.Readers {
 	members := c.Overlay.View().Successors(at, readerRanks)
-	if members = members[min(len(members), ring.Replicas):]; len(members) >= 2*neighbourRanks+jury.Size/2 {
-		return members[neighbourRanks : len(members)-neighbourRanks]
+	if members = members[min(len(members), ring.Replicas):]; len(members) >= 2*neighbourRanks+jury.Needed(jury.Size) {
+		members = members[neighbourRanks : len(members)-neighbourRanks]
 	}
-	return members
+	var drawn []peerid.Peer
+	for _, i := range rand.Perm(len(members)) {
+		drawn = append(drawn, members[i].Peer)
+	}
+	return jury.NewReaders(drawn, len(c.Overlay.Jury(replica)))
 }
 
 // serveReadBack reads one post from a member, for another.
 func (c *Court) serveReadBack(ctx context.Context, from peerid.Peer, ask wire.ReadBack) (wire.Reply[wire.Page], error) {
-	if !c.isMember(from) || !c.isMember(ask.Replica) {
+	if !c.isMember(c.Overlay.Caller(from)) || !c.isMember(ask.Replica) {
 		return wire.Reply[wire.Page]{}, errNoCase
 	}
 	if !c.readFor.allow(parties{by: from.ID}) {

@@ -1,0 +1,60 @@
+package hostile
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// A machine may advertise a floating address and send from its own, and a NAT may change ports.
+func TestAJurorIsKnownByItsKeyWhereverItSendsFrom(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		members := w.from(wordShard().Position())
+		w.corrupt([]*device{members[0], members[1], w.writer})
+		w.start()
+		post := w.writer.agent.post(time.Now(), word)
+		s := w.falseWrite(members[4], post, w.admit(post))
+		conn := must(w.net.Add(simnet.Link{})).Listen()
+		juror := must(transport.New(transport.Config{Conn: conn, Key: members[5].Key, Network: w.rules.ID()}))
+		defer juror.Close()
+		if answer, err := wire.SummonMethod.Call(w.ctx, juror, s.Replica, s); err != nil || len(answer.Reply) == 0 {
+			w.Errorf("the replica has given it an excuse: %v", err)
+		}
+		if _, err := wire.TryMethod.Call(w.ctx, juror, members[6].peer(), s); err != nil {
+			w.Errorf("it cannot open a trial: %v", err)
+		}
+		readBack := wire.ReadBack{Replica: s.Replica, Shard: wordShard()}
+		if _, err := wire.ReadBackMethod.Call(w.ctx, juror, members[6].peer(), readBack); err != nil {
+			w.Errorf("it cannot have a post read back: %v", err)
+		}
+	})
+}
+
+func TestReadersThatLieHaveNobodyBanned(t *testing.T) {
+	for _, members := range []int{6, 7, 9} {
+		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
+			simulate(t, members, func(w *world) {
+				type page = wire.Reply[wire.Page]
+				showNothing := func(call[wire.ReadBack, page]) (page, error) { return page{Serving: true}, nil }
+				condemn := func(c call[wire.Summons, wire.Finding]) (wire.Finding, error) {
+					vote, _ := c.Overlay.Condemn(c.request.Replica)
+					return wire.Finding{Vote: &vote}, nil
+				}
+				readers := w.from(wordShard().Position())[5:]
+				w.corrupt(readers, []trick{on(wire.ReadBackMethod, showNothing), on(wire.TryMethod, condemn)})
+				w.start()
+				for range 12 {
+					w.publish(1)
+					time.Sleep(due)
+				}
+				if banned := w.banned(); len(banned) > 0 {
+					w.Errorf("%d members are banned", len(banned))
+				}
+			})
+		})
+	}
+}
