@@ -8,8 +8,10 @@
 
 **Fix.** A replica first pings the visitor, out of the three times that the request has earned. The visit begins, and takes one of the places for visits, only once that is answered.
 
+**Elsewhere.** A replica polls a former member wherever that has last polled from, and one poll of 163 bytes drew 720. Such an address is now pinged first too (`TestAFormerFellowCannotAimPollsAtABystander`).
+
 **Rejected.** Demanding a token, as `watch` does. The last release's visitors send none, so one that came back with the only copy of a post would have been turned away.
 
-**Cost.** Up to two more round trips for each visit.
+**Cost.** Up to two more round trips for each visit, and for the poll of a former member that has moved.
 
 **Test.** `TestNoRequestDrawsOverThreeTimesItsBytesToAnUnprovenAddress` sends every method from an address that never answers: empty, with every field set, and as the pinned sample if there is one. Only `bring` failed it.

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"context"
+
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/upload"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -8,8 +10,26 @@ import (
 
 func (r *Replica) servePolls() {
 	method := wire.PollMethod
-	method.Sort, method.Leases = r.sortPoll, true
-	method.Handle(r.Endpoint, r.servePoll)
+	method.Sort, method.Leases, method.Prompts = r.sortPoll, true, true
+	method.Handle(r.Endpoint, r.checkPoller)
+}
+
+// checkPoller precedes servePoll, which sends our polls of a former member to wherever that has polled from.
+func (r *Replica) checkPoller(ctx context.Context, from peerid.Peer, poll wire.Poll) (wire.Polled, error) {
+	known := from
+	r.mu.Lock()
+	if p := r.partners[from.ID]; p != nil && p.silent > 0 && !p.member {
+		known = p.peer
+	}
+	r.mu.Unlock()
+	switch {
+	case known == from:
+	case ctx.Err() != nil:
+		return wire.Polled{}, ctx.Err() // the method is Quick, so it is run again where it may wait
+	case !r.Overlay.CallerReceives(ctx, from):
+		from = known
+	}
+	return r.servePoll(ctx, from, poll)
 }
 
 // sortPoll says what pays for an answer. A crowd of newcomers stays out of the shares on which leases depend.
