@@ -48,8 +48,9 @@ func TestAnExportTakesPostsToAnotherNetworkWithTheirIDs(t *testing.T) {
 	first := post(api.Draft{Text: " cafe\u0301 <b> CafÃ©\r\n", Payload: []byte{0, 1}})
 	post(api.Draft{Labels: []string{"reply:" + first}, Time: day})
 	post(api.Draft{Labels: []string{"quote:" + first}, Time: day})
+	post(api.Draft{Text: "of unknown date", Time: time.Unix(0, 0)})
 	regret := post(api.Draft{Text: "a regret"})
-	const posts = api.MaxLimit + 4
+	const posts = api.MaxLimit + 5
 
 	export, file := here.run(0, fmt.Sprint("Exported ", posts), "export"), filepath.Join(t.TempDir(), "posts.jsonl")
 	check(t, os.WriteFile(file, []byte(export), 0o600))
@@ -63,8 +64,11 @@ func TestAnExportTakesPostsToAnotherNetworkWithTheirIDs(t *testing.T) {
 	}
 
 	there, _ := memberOfNewNetwork(t)
-	there.typing(here.run(0, "", "identity", "export")).run(0, "", "identity", "import", "default")
 	check(t, os.WriteFile(file, []byte(there.run(0, "", "import", "--dry-run", "--json", file)), 0o600))
+	there.run(2, "murmur identity import", "import", file)
+	there.typing(here.run(0, "", "identity", "export")).run(0, "", "identity", "import", "default")
+	there.run(0, "", "identity", "create", "other")
+	there.run(2, "--author", "import", "--as", "other", file)
 	there.run(0, fmt.Sprint("imported ", posts), "import", file)
 	if moved := exportedIDs(t, there.run(0, "", "export")); !slices.Equal(moved, exportedIDs(t, export)) {
 		t.Errorf("the other network has %q", moved)

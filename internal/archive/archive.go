@@ -85,6 +85,8 @@ type Record struct {
 	Withdraws []string
 	// Vanished, if set, is the time up to which this record deletes all of its author's posts.
 	Vanished time.Time
+	// Shortened says that Text has no room for a quoted post's address or an attached text.
+	Shortened bool
 	// Caution is something that the member should know before the post is published.
 	Caution string
 	// Unproven says why only the member can know that the post's account was public.
@@ -161,6 +163,8 @@ type draft struct {
 	anyonesTime             bool // it is not a server's own
 	leftOut                 Reason
 	problem                 error
+	// attached goes on a line of its own after the text, if it fits.
+	attached string
 	// fatal ends the read.
 	fatal error
 }
@@ -227,7 +231,8 @@ func (r *reader) check(d draft) Record {
 	if !utf8.ValidString(d.text) {
 		return Record{LeftOut: Unreadable, Problem: errNotUTF8}
 	}
-	body := tidy(d.text)
+	bare := tidy(d.text)
+	body, shortened := withAttached(bare, tidy(d.attached))
 	if err := text.CheckPost(body); err != nil {
 		if utf8.RuneCountInString(body) > text.MaxPostChars {
 			return Record{LeftOut: TooLong, Problem: err}
@@ -244,8 +249,21 @@ func (r *reader) check(d draft) Record {
 	}
 	record := Record{Text: body, Time: at.UTC(), Caution: d.caution, Unproven: d.unproven, Unknown: d.unknown}
 	record.Dating, record.Zone = r.datingOf(d, at)
-	record.Former = r.versionsOf(d, record)
+	record.Former, record.Shortened = r.versionsOf(d, record), shortened
+	if bare != body && bare != "" { // as earlier releases read it
+		record.Former = append(record.Former, Version{bare, record.Time})
+	}
 	return record
+}
+
+func withAttached(body, attached string) (whole string, shortened bool) {
+	if strings.Contains(body, attached) {
+		return body, false
+	}
+	if whole = tidy(body + "\n" + attached); body != "" && text.CheckPost(whole) != nil {
+		return body, true
+	}
+	return whole, false
 }
 
 func (r *reader) timeOf(value string, zone *time.Location, body string) (time.Time, error) {

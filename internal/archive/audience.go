@@ -29,6 +29,10 @@ const (
 	account // an object about the author
 )
 
+func (m meaning) tellsAudience() bool {
+	return slices.Contains([]meaning{namesLevel, marksPublic, marksListed, marksHidden, datesHiding}, m)
+}
+
 var understoodNames = map[meaning]string{
 	namesLevel:  `visibility|privacy|audience|scope|visibleto|access`,
 	marksPublic: `public`,
@@ -130,12 +134,8 @@ func (r *reader) meaningOf(name string) meaning {
 // unknownAmong lists the fields that do not say in so many words who could read a post.
 func (r *reader) unknownAmong(others []cell) (fields []Field) {
 	for _, c := range others {
-		switch r.meaningOf(c.name) {
-		case namesLevel, marksPublic, marksListed, marksHidden, datesHiding:
-		default:
-			if !slices.Contains(r.Ignore, c.name) {
-				fields = append(fields, Field{c.name, c.value})
-			}
+		if !r.meaningOf(c.name).tellsAudience() && !slices.Contains(r.Ignore, c.name) {
+			fields = append(fields, Field{c.name, c.value})
 		}
 	}
 	return fields

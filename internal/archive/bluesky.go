@@ -60,7 +60,16 @@ func asBluesky(d draft, record []cell) draft {
 			d.text += "\n" + address
 		}
 	}
+	d.attached = blueskyAddress(cmp.Or(embed.at("record", "uri").value, embed.at("record", "record", "uri").value))
 	return d
+}
+
+// blueskyAddress returns where a browser shows a post. Anything else that can be quoted keeps its own address.
+func blueskyAddress(uri string) string {
+	if _, name, isPost := strings.Cut(uri, "/"+blueskyPost+"/"); isPost {
+		return "https://bsky.app/profile/" + blueskyAuthor(uri) + "/post/" + name
+	}
+	return uri
 }
 
 type blueskyLink struct {

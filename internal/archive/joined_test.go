@@ -40,6 +40,9 @@ func TestAHeaderWithoutATimeIsNeverReadAsARow(t *testing.T) {
 		"text,id\nfirst,1\ntext,visibility\nsecret,private\n",
 		"text,id\nfirst,1\nid,text\n2,second\n",
 		"text,public\nfirst,TRUE\ntext,private\nsecret,TRUE\n",
+		"text,public\nfirst,TRUE\ncaption,private\nsecret,TRUE\n",
+		"text,id\nfirst,1\ncaption,visibility\nsecret,private\n",
+		"text,likes\nfirst,1\ncaption,is_draft\nsecret,1\n",
 		"text,time\nfirst,2024-01-01\ntext,private\nsecret,\n",
 		"text,time,public\nfirst,2024-01-01,TRUE\ntext,media1,private\nsecret,,TRUE\n",
 	} {
@@ -67,6 +70,14 @@ func TestATableOfOneColumnHasOnlyPosts(t *testing.T) {
 func TestARowWithAnOddTimeIsNoHeader(t *testing.T) {
 	got := summarise(writeFile(t, "a.csv", "text,time,type\ntime,Jan 5th 2024,post\nnext,2024-01-06,post\n"), Options{})
 	if len(got) != 2 || !strings.HasSuffix(got[1], " next") {
+		t.Errorf("it gives %q", got)
+	}
+}
+
+func TestAnAudienceInARowWithoutATimeIsNoHeader(t *testing.T) {
+	options := Options{Undated: time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC), Ignore: []string{"status"}}
+	got := summarise(writeFile(t, "a.csv", "text,visibility,status\nsecret,private,\nopen,public,published\n"), options)
+	if len(got) != 2 || got[0] != "not public" || !strings.HasSuffix(got[1], "Z open") {
 		t.Errorf("it gives %q", got)
 	}
 }

@@ -59,6 +59,19 @@ func (t tweet) cutStart() string {
 	return bareWords(t.text[:cut])
 }
 
+// linksAfterCut returns the addresses that follow the "…" and that the whole text lacks, such as a quoted tweet's.
+func (t tweet) linksAfterCut(whole string) string {
+	var addresses []string
+	tail := strings.Fields(t.text[strings.LastIndex(t.text, "…")+len("…"):])
+	for _, link := range t.links {
+		isOwn := tweetAddress.ReplaceAllString(link.address, "$1") == t.id
+		if slices.Contains(tail, link.short) && !isOwn && !strings.Contains(whole, link.address) {
+			addresses = append(addresses, link.address)
+		}
+	}
+	return strings.Join(addresses, "\n")
+}
+
 // wholeText returns the long tweet of which t is the start, if that can only be one.
 func (a *twitterAccount) wholeText(t tweet, at time.Time) (text string, found bool) {
 	start := t.cutStart()

@@ -68,6 +68,7 @@ func (r *reader) fromMeta(cells []cell) draft {
 		return cmp.Or(cellNamed(cells, name).value, cellNamed(cells, "media").at("", name).value)
 	}
 	d := draft{text: bytewise(own("title")), time: own("creation_timestamp"), unproven: maybePrivateProfile}
+	d.attached = bytewise(cellNamed(cells, "media").at("", "text_app_post", "snippet_text_attachment").value)
 	return r.screen(d, without(cells, "media", "title", "creation_timestamp"))
 }
 

@@ -39,8 +39,12 @@ func (r *reader) fromNative(cells []cell) draft {
 }
 
 // checkNative is check without the tidying, which would make another post.
+// A peer has taken its time once, and judges it again by the network's clock.
 func (r *reader) checkNative(d draft) Record {
-	at, err := parseTime(d.time, r.Zone, r.Order)
+	at, err := readTime(d.time, r.Zone, r.Order)
+	if err == nil && at.Unix() < 0 {
+		err = errTooEarly(d.time)
+	}
 	if !utf8.ValidString(d.text) {
 		err = errNotUTF8
 	}

@@ -47,7 +47,11 @@ func (h header) repeatedIn(row []string) (found columns, isHeader bool, err erro
 	}
 	found, err = findColumns(row)
 	switch {
-	case !namesText(row, found), holds(timeField, numberTrait|timeTrait), len(h.names) == 1 && filledWidth(row) == 1:
+	case holds(timeField, numberTrait|timeTrait), len(h.names) == 1 && filledWidth(row) == 1:
+		return found, false, nil
+	case !namesText(row, found) && h.misplacesAudience(row):
+		return found, false, errJoinedUndated
+	case !namesText(row, found):
 		return found, false, nil
 	case err == nil && (len(found[timeField]) > 0 || slices.Equal(row[:filledWidth(row)], h.names)):
 		return found, true, nil
@@ -55,6 +59,23 @@ func (h header) repeatedIn(row []string) (found columns, isHeader bool, err erro
 		return found, false, nil
 	}
 	return found, false, errJoinedUndated
+}
+
+// misplacesAudience reports whether a row may be a header with an unknown name for the text: it has no time, and names
+// a column that says who could read a post. In many columns, a word such as "private" may as well be a value.
+func (h header) misplacesAudience(row []string) bool {
+	for at, value := range row[:min(len(row), len(h.names))] {
+		holds := func(f field) bool { return slices.Contains(h.columns[f], at) }
+		if holds(textField) || holds(warningField) || !understoodAs(value).tellsAudience() {
+			continue
+		}
+		column := understoodAs(h.names[at])
+		takesNoWords := holds(originField) || holds(timeField) || column.tellsAudience() && column != namesLevel
+		if takesNoWords || !flagTrait.in(strings.TrimSpace(value)) && understoodAs(value) != marksListed {
+			return !slices.ContainsFunc(row, timeTrait.in)
+		}
+	}
+	return false
 }
 
 // swallowsRow reports whether a row's quoted field holds the end of one row and the start of another. Files

@@ -48,12 +48,29 @@ var (
 	namedUTC = strings.NewReplacer(" +0000 UTC", " +0000", " UTC", " +0000", " GMT", " +0000")
 )
 
+// parseTime reads a time at which a post can have been made elsewhere.
 func parseTime(value string, zone *time.Location, order DateOrder) (time.Time, error) {
+	t, err := readTime(value, zone, order)
+	switch {
+	case err != nil:
+	case t.After(time.Now()):
+		err = fmt.Errorf("the time %q lies in the future", value)
+	case t.Unix() <= 0:
+		err = errTooEarly(value)
+	}
+	return t, err
+}
+
+func errTooEarly(value string) error {
+	return fmt.Errorf("the time %q is too early: posts date from 1970 on", value)
+}
+
+func readTime(value string, zone *time.Location, order DateOrder) (time.Time, error) {
 	if parts := unixTime.FindStringSubmatch(value); parts != nil {
 		seconds, _ := strconv.ParseInt(parts[1], 10, 64) // the pattern admits only numbers
 		nanoseconds, _ := strconv.ParseInt((parts[2] + parts[3] + "000000000")[:9], 10, 64)
 		if seconds >= firstUnixTime {
-			return checkTime(value, time.Unix(seconds, nanoseconds).In(zone))
+			return time.Unix(seconds, nanoseconds).In(zone), nil
 		}
 	}
 	plain := namedUTC.Replace(strings.ToUpper(strings.Join(strings.Fields(value), " ")))
@@ -69,20 +86,10 @@ func parseTime(value string, zone *time.Location, order DateOrder) (time.Time, e
 	}
 	for _, layout := range timeLayouts {
 		if t, err := time.ParseInLocation(layout, plain, zone); err == nil {
-			return checkTime(value, t)
+			return t, nil
 		}
 	}
 	return time.Time{}, fmt.Errorf("%.40q is not a time: write it like 2024-01-31T09:30:00Z or 2024-01-31", value)
-}
-
-func checkTime(value string, t time.Time) (time.Time, error) {
-	switch {
-	case t.After(time.Now()):
-		return t, fmt.Errorf("the time %q lies in the future", value)
-	case t.Unix() <= 0:
-		return t, fmt.Errorf("the time %q is too early: posts date from 1970 on", value)
-	}
-	return t, nil
 }
 
 // A Dating says whether a record's time is more than a day.

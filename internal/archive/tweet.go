@@ -126,7 +126,7 @@ func (r *reader) asTweet(d draft, cells []cell) draft {
 	d.former.texts = append(d.former.texts, d.text)
 	at, _ := parseTime(d.time, r.Zone, r.Order) // check reports a bad one
 	if whole, found := r.account.wholeText(t, at); found {
-		d.text = whole
+		d.text, d.attached = whole, t.linksAfterCut(whole)
 	}
 	for _, long := range []cell{cellNamed(cells, "extended_tweet"), cellNamed(cells, "note_tweet")} { // the API has it in place
 		if whole := tweetOf(long.members()); whole.text != "" {

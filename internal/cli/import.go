@@ -127,6 +127,7 @@ type previewLine struct {
 	Edited time.Time `json:"edited_at,omitzero"`
 
 	Format  string   `json:"format,omitempty"`
+	Author  string   `json:"author,omitempty"`
 	Labels  []string `json:"labels,omitempty"`
 	Payload []byte   `json:"payload,omitempty"`
 }
@@ -135,6 +136,7 @@ func previewOf(post archive.Record) previewLine {
 	line := previewLine{Text: post.Text, Time: post.Time.In(post.Zone), ID: post.SourceID, Edited: post.Edited}
 	if post.Native != nil {
 		line.Format, line.Labels, line.Payload = api.ExportFormat, post.Native.Labels, post.Native.Payload
+		line.Author = post.Author
 	}
 	return line
 }

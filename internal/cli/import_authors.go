@@ -58,3 +58,15 @@ func (a authors) refusal(chosen []string) error {
 	}
 	return api.Errorf(api.ErrInvalid, "%s", strings.Join(lines, "\n"))
 }
+
+// checkSigner keeps an export from being published again under another key, unless the member has chosen its author.
+func (s *survey) checkSigner(key string) error {
+	for signer := range s.signers {
+		if len(s.options.Authors) == 0 && !strings.EqualFold(signer, key) {
+			return api.Errorf(api.ErrInvalid, "these posts are another identity's, so nothing was published.\n"+
+				"To restore them, first add that one with 'murmur identity import', and name it with --as.\n"+
+				"To publish them again as this one, add --author %s", shellWord(signer))
+		}
+	}
+	return nil
+}

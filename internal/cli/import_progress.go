@@ -46,6 +46,9 @@ func (s *session) importPosts(ctx context.Context, found *survey, as, name strin
 	}
 	// It acts as the key, since the name may come to stand for another while it runs.
 	key, err := s.keyOf(ctx, as)
+	if err == nil {
+		err = found.checkSigner(key)
+	}
 	if err == nil && key == "" && found.posts > 0 {
 		key, err = s.firstUse(ctx, as)
 	}

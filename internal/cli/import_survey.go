@@ -40,6 +40,10 @@ type survey struct {
 
 	doubts  doubts
 	authors authors
+	// signers are the keys that made the posts of Murmur's own export.
+	signers map[string]bool
+	// shortened counts the posts that have no room for what was attached to them.
+	shortened int
 }
 
 // survey reads the file once, and says on notes what it found.
@@ -50,7 +54,7 @@ func (f importFlags) survey(ctx context.Context, path string, notes io.Writer) (
 	}
 	s := &survey{
 		path: path, options: options, isNewest: f.newest, despiteDeletes: f.despiteDeletes,
-		leftOut: map[archive.Reason]int{}, problems: map[archive.Reason][]string{},
+		leftOut: map[archive.Reason]int{}, problems: map[archive.Reason][]string{}, signers: map[string]bool{},
 	}
 	options.Warn = s.warn
 	digest := sha256.New()
@@ -97,6 +101,12 @@ func (s *survey) add(record archive.Record, digest io.Writer) {
 		}
 		return
 	}
+	if record.Native != nil && record.Author != "" {
+		s.signers[strings.Clone(record.Author)] = true
+	}
+	if record.Shortened {
+		s.shortened++
+	}
 	s.warn(record.Caution)
 	s.doubts.add(record)
 	s.hasSeconds = s.hasSeconds || !record.Time.Equal(record.Time.Truncate(time.Minute))
@@ -116,6 +126,10 @@ func (s *survey) describe(notes io.Writer) {
 		for _, problem := range s.problems[reason] {
 			fmt.Fprintln(notes, "  "+problem)
 		}
+	}
+	if s.shortened > 0 {
+		fmt.Fprintf(notes, "Left out: the quote or attached text of %s, which would be too long with it.\n",
+			count(s.shortened, "post"))
 	}
 	for _, caution := range s.cautions {
 		fmt.Fprintln(notes, "Warning: "+caution)
