@@ -638,6 +638,7 @@ components:
                 rate_limited, internal, unavailable, disk_full]
             message: {type: string}
             retry_after: {type: integer, description: "Seconds. With rate_limited, and with unavailable from a busy peer."}
+            overtaken: {type: boolean, description: "With conflict, if an app's profile is to be prepared again."}
 
     Identity:
       type: object

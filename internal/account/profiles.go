@@ -147,7 +147,7 @@ func (a *Account) submitProfile(
 			late = base != nil && newest.Version != *base && newest.Sum != profile.Sum
 		}
 		if err == nil && late {
-			err = api.Errorf(api.ErrConflict, "the profile has changed since this write was prepared; prepare it again")
+			err = api.ErrOvertaken
 		}
 		return update, err
 	})

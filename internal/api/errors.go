@@ -14,6 +14,8 @@ var (
 	ErrExists    = errors.New("already exists")
 	// ErrConflict means that it is too late to cancel a write, or that a request id has made another post.
 	ErrConflict = errors.New("conflict")
+	// ErrOvertaken is the ErrConflict of an app's profile that is to be prepared again.
+	ErrOvertaken = Errorf(ErrConflict, "the profile has changed since this write was prepared; prepare it again")
 	// ErrUnavailable means that the peer cannot do this now: it has not joined, is closing, is busy or has a full outbox.
 	ErrUnavailable = errors.New("unavailable")
 	ErrDiskFull    = errors.New("disk full")

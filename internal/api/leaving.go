@@ -83,7 +83,8 @@ func (s *signing) DeletePosts(ctx context.Context, purge Purge) (PurgeReceipt, e
 		return PurgeReceipt{}, err
 	}
 	settled, states := time.After(PurgeSettles), map[string]State{}
-	if err = s.deleteListed(ctx, begun.Until, states); err == nil {
+	// What is there at the start is older than the purge, even if its date is a little ahead.
+	if err = s.deleteListed(ctx, purge.Until, states); err == nil {
 		select {
 		case <-settled:
 			err = s.deleteListed(ctx, begun.Until, states)
@@ -105,7 +106,7 @@ func (s *signing) DeletePosts(ctx context.Context, purge Purge) (PurgeReceipt, e
 
 // deleteListed deletes the key's posts, and notes the state of each delete.
 func (s *signing) deleteListed(ctx context.Context, until time.Time, states map[string]State) error {
-	ids, err := s.postsUntil(ctx, until)
+	ids, err := s.postsUntil(ctx, until, states)
 	if err != nil {
 		return err
 	}
@@ -129,12 +130,16 @@ func (s *signing) deleteListed(ctx context.Context, until time.Time, states map[
 }
 
 // postsUntil lists the key's posts, and then those that are pending or whose deletes are.
-func (s *signing) postsUntil(ctx context.Context, until time.Time) (ids []string, err error) {
+// A zero until spares none. A pending one that has been begun on is listed whatever its date.
+func (s *signing) postsUntil(ctx context.Context, until time.Time, begun map[string]State) (ids []string, err error) {
 	pending, err := s.Pending(ctx) // first, since a post leaves the outbox for the network
 	if err != nil {
 		return nil, err
 	}
-	query := "from:" + s.key + " until:" + until.Format(time.RFC3339Nano)
+	query := "from:" + s.key
+	if !until.IsZero() {
+		query += " until:" + until.UTC().Format(time.RFC3339Nano)
+	}
 	unlisted := Errorf(ErrUnavailable, "could not list all of the key's posts; try again")
 	posts, err := AllMatches(ctx, s.Search, query, math.MaxInt, unlisted)
 	if err != nil {
@@ -146,8 +151,10 @@ func (s *signing) postsUntil(ctx context.Context, until time.Time) (ids []string
 	for _, write := range pending {
 		// A delete that has not met its post is not waited for: the cutoff stops that.
 		hasMet := write.Kind == DeleteWrite && (write.Text != "" || write.Labels != nil)
-		if write.Key == s.key && write.Time.Before(until) && (write.Kind == PostWrite || hasMet) {
-			ids = append(ids, strings.TrimSuffix(write.ID, RestoredSuffix))
+		id := strings.TrimSuffix(write.ID, RestoredSuffix)
+		covered := until.IsZero() || write.Time.Before(until) || begun[id] != ""
+		if write.Key == s.key && covered && (write.Kind == PostWrite || hasMet) {
+			ids = append(ids, id)
 		}
 	}
 	return ids, nil

@@ -123,7 +123,7 @@ func (s *signing) write(ctx context.Context, write Write) (Outcome, error) {
 		outcome, err := s.signAndSubmit(ctx, prepared)
 		// A profile that another has overtaken is made again on top of that.
 		sameBase := overtaken != nil && prepared.Base != nil && *overtaken == *prepared.Base
-		if !errors.Is(err, ErrConflict) || write.Profile == nil || sameBase {
+		if !errors.Is(err, ErrOvertaken) || sameBase {
 			return outcome, err
 		}
 		overtaken = prepared.Base

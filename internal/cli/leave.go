@@ -238,7 +238,9 @@ func (s *session) withdraw(ctx context.Context, author api.Peer, request api.Pur
 		return posts, removal, err
 	}
 	err = s.persist(ctx, func() (err error) {
-		removal, err = author.RemoveProfile(ctx, request.As)
+		if removal, err = author.RemoveProfile(ctx, request.As); errors.Is(err, api.ErrConflict) {
+			return fmt.Errorf("the profile stays: %s", err) //nolint:errorlint // a cancel is nothing to wait out
+		}
 		return err
 	})
 	return posts, removal, err

@@ -14,6 +14,8 @@ type leavingPeer struct {
 	api.Peer
 	cancelled, erased bool
 	looks             int
+	// refusal, if set, is the reply to the first request for the removal.
+	refusal error
 }
 
 func (*leavingPeer) Status(context.Context) (api.Status, error) { return api.Status{}, nil }
@@ -22,8 +24,9 @@ func (*leavingPeer) DeletePosts(context.Context, api.Purge) (api.PurgeReceipt, e
 	return api.PurgeReceipt{State: api.Saved}, nil
 }
 
-func (*leavingPeer) RemoveProfile(context.Context, string) (api.ProfileReceipt, error) {
-	return api.ProfileReceipt{Key: "key", State: api.Pending}, nil
+func (p *leavingPeer) RemoveProfile(context.Context, string) (_ api.ProfileReceipt, err error) {
+	err, p.refusal = p.refusal, nil
+	return api.ProfileReceipt{Key: "key", State: api.Pending}, err
 }
 
 func (p *leavingPeer) Pending(context.Context) (writes []api.PendingWrite, _ error) {
@@ -50,11 +53,12 @@ func (p *leavingPeer) RemoveIdentity(context.Context, string) error {
 }
 
 func TestLeavingKeepsTheSecretIfTheProfilesRemovalIsCancelled(t *testing.T) {
-	for _, peer := range []*leavingPeer{{}, {cancelled: true}} {
+	for _, peer := range []*leavingPeer{{}, {cancelled: true}, {refusal: api.ErrConflict}} {
+		stays := peer.cancelled || peer.refusal != nil
 		server := servePeer(t, httpapi.Handler(httpapi.Config{Peer: peer, Token: "token"}))
 		var output strings.Builder
 		code := Run(t.Context(), []string{"leave", "--as", "me", "--yes", "--api", server.Listener.Addr().String()}, nil, &output, &output)
-		if server.Close(); peer.erased == peer.cancelled || peer.erased != (code == exitOK) {
+		if server.Close(); peer.erased == stays || peer.erased != (code == exitOK) {
 			t.Errorf("%+v: exit %d: %s", peer, code, output.String())
 		}
 	}

@@ -60,22 +60,27 @@ type ErrorDetail struct {
 	Message string `json:"message"`
 	// RetryAfter is in seconds, and is only set for a refusal by the rate or by a busy peer.
 	RetryAfter int `json:"retry_after,omitempty"`
+	// Overtaken marks the one conflict after which an app prepares its write again.
+	Overtaken bool `json:"overtaken,omitempty"`
 }
 
 // EncodeError returns the HTTP status and the JSON form of err.
 func EncodeError(err error) (int, ErrorBody) {
+	body := func(code string, retryAfter int) ErrorBody {
+		return ErrorBody{ErrorDetail{code, err.Error(), retryAfter, errors.Is(err, api.ErrOvertaken)}}
+	}
 	if limited, ok := errors.AsType[*api.RateLimitError](err); ok {
-		return http.StatusTooManyRequests, ErrorBody{ErrorDetail{codeRateLimited, err.Error(), wholeSeconds(limited.RetryAfter)}}
+		return http.StatusTooManyRequests, body(codeRateLimited, wholeSeconds(limited.RetryAfter))
 	}
 	if busy, ok := errors.AsType[*api.BusyError](err); ok {
-		return http.StatusServiceUnavailable, ErrorBody{ErrorDetail{codeUnavailable, err.Error(), wholeSeconds(busy.RetryAfter)}}
+		return http.StatusServiceUnavailable, body(codeUnavailable, wholeSeconds(busy.RetryAfter))
 	}
 	for _, k := range errorKinds {
 		if errors.Is(err, k.kind) {
-			return k.status, ErrorBody{ErrorDetail{Code: k.code, Message: err.Error()}}
+			return k.status, body(k.code, 0)
 		}
 	}
-	return http.StatusInternalServerError, ErrorBody{ErrorDetail{Code: "internal", Message: err.Error()}}
+	return http.StatusInternalServerError, body("internal", 0)
 }
 
 func wholeSeconds(d time.Duration) int { return max(1, int(math.Ceil(d.Seconds()))) }
@@ -83,6 +88,8 @@ func wholeSeconds(d time.Duration) int { return max(1, int(math.Ceil(d.Seconds()
 // decode reverses EncodeError.
 func (b ErrorBody) decode() error {
 	switch wait := time.Duration(b.Error.RetryAfter) * time.Second; {
+	case b.Error.Overtaken:
+		return api.ErrOvertaken
 	case b.Error.Code == codeRateLimited:
 		return &api.RateLimitError{RetryAfter: wait}
 	case b.Error.Code == codeUnavailable && wait > 0:

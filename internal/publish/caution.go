@@ -39,9 +39,9 @@ func (c caution) hold() api.Hold {
 	return ""
 }
 
-// met takes in a cutoff. One that is there before the post's request has been answered comes before the post.
-func (c caution) met(cutoff posting.ID, duringRequest bool) caution {
-	if duringRequest && cutoff.Number() > 0 {
+// met takes in a cutoff, which may be known to come before the post.
+func (c caution) met(cutoff posting.ID, cameFirst bool) caution {
+	if cameFirst && cutoff.Number() > 0 {
 		c.Heard = max(c.Heard, cutoff.Number())
 	} else {
 		c.Met = cutoff

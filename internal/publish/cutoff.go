@@ -8,6 +8,7 @@ import (
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // A purge cannot list the posts that are pending on other devices, so it leaves a cutoff among the author's recalls,
@@ -50,10 +51,20 @@ func (j *job) isWary() bool {
 
 // meetCutoff takes in one that stands against the job's post. The next attempt passes it, or waits for the member.
 func (j *job) meetCutoff(cutoff *posting.Record) {
-	duringRequest := j.age() < patience
+	// A cutoff that is there before the post's request has been answered comes before the post.
+	cameFirst := j.age() < patience || j.wasOnlineAfter(cutoff.ID)
 	// If the disk fails, the next attempt meets it again.
-	_ = j.changeCaution(func(c caution) caution { return c.met(cutoff.ID, duringRequest) })
+	_ = j.changeCaution(func(c caution) caution { return c.met(cutoff.ID, cameFirst) })
 	j.hear(cutoff)
+}
+
+// wasOnlineAfter reports whether the job's post was taken after a purge began, and has been in touch ever since.
+// Only then may a number be read as a time. It is at least that of the purge's survey, which replicas refuse to a peer
+// that lags, and this peer has seen any step that the network's time has made.
+func (j *job) wasOnlineAfter(cutoff posting.ID) bool {
+	taken := min(j.Accepted, j.Verifier.Now().Add(-j.age()).UnixMicro())
+	online := j.Doubt == nil && !j.inTouch.brokenAt(j.Clock.Elapsed())
+	return online && int64(cutoff.Number()) < taken-(wire.MaxLag+posting.ClockSlack).Microseconds()
 }
 
 // reachedNetwork reports whether any other peer has answered in a round or its lookup.

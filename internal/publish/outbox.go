@@ -51,7 +51,7 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 	j := p.newJob(key, t, record)
 	j.overCount, j.alongside, j.unheardOf = overCount, alongside, origin.New && record.Kind == posting.Post
 	j.justRead, j.submitted = origin.current, p.Clock.Elapsed()
-	j.vigil = vigil{last: j.submitted}
+	j.vigil, j.inTouch = vigil{last: j.submitted}, vigil{last: j.submitted}
 	p.start(j)
 	return j, nil
 }

@@ -43,22 +43,33 @@ func (p *Publisher) FreezeDates(ctx context.Context, author posting.Key) (done f
 	return p.TakeTurn(ctx, "dating "+author.String())
 }
 
-// rightDate returns the date that the job's post should have, if it has another and can be signed anew.
-func (j *job) rightDate(post *posting.Record) (date time.Time, misdated bool) {
-	if post.Kind != posting.Post || j.Doubt == nil || j.Dated || j.Sent {
-		return date, false
+func (p *Publisher) canSignAnew(t *task, post *posting.Record) bool {
+	if post.Kind != posting.Post || t.Sent || t.isDuty() {
+		return false
 	}
-	_, date, known := j.Clock.When(j.Doubt)
-	_, signs := j.secretOf(post.Author)
-	differs := func(t time.Time) bool { return t.Sub(post.ID.Time()).Abs() > posting.ClockSlack }
-	// A store of version 3 does not say who chose a date.
-	return date, known && signs && differs(date) && !differs(time.UnixMicro(j.Accepted))
+	_, signs := p.secretOf(post.Author)
+	return signs
 }
 
-// admitRightlyDated is admit. But it ends the job of a misdated post in favour of one with the right date,
+// rightDate returns the date that a task's post should have, if it has another and can be signed anew.
+func (p *Publisher) rightDate(t *task, post *posting.Record) (date time.Time, misdated bool) {
+	if t.Doubt == nil || t.Dated || !p.canSignAnew(t, post) {
+		return date, false
+	}
+	_, date, known := p.Clock.When(t.Doubt)
+	differs := func(t time.Time) bool { return t.Sub(post.ID.Time()).Abs() > posting.ClockSlack }
+	// A store of version 3 does not say who chose a date.
+	return date, known && differs(date) && !differs(time.UnixMicro(t.Accepted))
+}
+
+// admitRightlyDated is admit. But it ends the job of a post in favour of one with the right date and labels,
 // unless the author's shard knows of the post.
 func (j *job) admitRightlyDated(record *posting.Record) report {
-	if date, misdated := j.rightDate(record); misdated {
+	date, misdated := j.rightDate(&j.task, record)
+	if !misdated {
+		date = record.ID.Time()
+	}
+	if misdated || !j.mending && j.isMislabelled(&j.task, record) {
 		r := j.ask(record, j.period(), nil)
 		if lacked(r.err) {
 			r.err = cmp.Or(j.redate(record, date), errRedated)
@@ -73,7 +84,7 @@ func (j *job) admitRightlyDated(record *posting.Record) report {
 
 func (j *job) redate(post *posting.Record, date time.Time) error {
 	signer, _ := j.secretOf(post.Author) // an identity stays while it is writing
-	anew, err := signer.Like(post).Post(date, post.Text)
+	anew, err := signer.Like(post).WithLabels(j.currentLabels(post)).Post(date, post.Text)
 	if err = cmp.Or(err, j.keep()); err != nil {
 		return err
 	}
@@ -92,8 +103,12 @@ func (j *job) redate(post *posting.Record, date time.Time) error {
 		return err
 	}
 	next := task{Record: anew.Raw, Accepted: date.UnixMicro(), Caution: *j.caution.Load(), Replaces: post.ID}
+	if j.Dated {
+		next.Accepted, next.Dated = j.Accepted, true
+	}
 	// The first version has reached no term, so a delete of it need go to none.
 	receipt := kept{State: api.Cancelled, Record: cancelledReceipt(post).Record[:8]}
+	defer j.watchRecalls() // for another device's delete of the first id
 	return j.withdraw(errRedated, func(w store.Writer, _ task) error {
 		return cmp.Or(next.succeed(w, post.ID, anew), receipt.put(w, post.ID))
 	})

@@ -89,9 +89,9 @@ func (j *job) mustWait(record *posting.Record) bool {
 		return true
 	}
 	// No replica would take a post that is dated ahead, and once admitted it could not simply be cancelled.
-	_, misdated := j.rightDate(record)
+	_, misdated := j.rightDate(&j.task, record)
 	ahead := !misdated && record.ID.Time().After(j.Verifier.Now().Add(FutureSlack))
-	return record.Kind == posting.Post && (ahead || j.Barred(record) != nil)
+	return record.Kind == posting.Post && (ahead || j.Barred(record) != nil || j.namesUnsettledPost(record))
 }
 
 func (j *job) commit() (err error) {

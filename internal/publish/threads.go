@@ -1,0 +1,71 @@
+package publish
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/murmur-search/murmur/internal/posting"
+)
+
+// No other peer knows the first id of a post that was signed anew. So a post whose labels name a pending one
+// waits until that has its last id, and is then signed anew itself if need be.
+
+var postLabel = regexp.MustCompile(`(?i:reply|root|quote):[\w-]+`)
+
+// namedBy returns the post that a label names, if it names one.
+func namedBy(label string) (name string, id posting.ID, ok bool) {
+	name, value, _ := strings.Cut(label, ":")
+	id, err := posting.ParseID(value)
+	return name, id, err == nil
+}
+
+// WithCurrentIDs returns a query or a label that names each post by the id that it has now.
+func (p *Publisher) WithCurrentIDs(s string) string {
+	if !strings.Contains(s, ":") {
+		return s
+	}
+	return postLabel.ReplaceAllStringFunc(s, func(label string) string {
+		if name, id, ok := namedBy(label); ok {
+			return name + ":" + p.Current(id).String()
+		}
+		return label
+	})
+}
+
+func (p *Publisher) currentLabels(post *posting.Record) (labels []string) {
+	for _, label := range post.Labels {
+		if label = p.WithCurrentIDs(label); !slices.Contains(labels, label) {
+			labels = append(labels, label)
+		}
+	}
+	return labels
+}
+
+func (p *Publisher) isMislabelled(t *task, post *posting.Record) bool {
+	isStale := func(label string) bool { return p.WithCurrentIDs(label) != label }
+	return slices.ContainsFunc(post.Labels, isStale) && p.canSignAnew(t, post)
+}
+
+// namesUnsettledPost reports whether a post names one that is yet to be signed anew, also by way of others.
+func (p *Publisher) namesUnsettledPost(post *posting.Record) (unsettled bool) {
+	labels := slices.Clone(post.Labels)
+	for i := 0; i < len(labels) && !unsettled; i++ {
+		_, id, ok := namedBy(labels[i])
+		if !ok || slices.Contains(labels[:i], labels[i]) {
+			continue
+		}
+		var t task
+		var named *posting.Record
+		_ = p.tasks(p.Current(id), func(its task, record *posting.Record) bool { // a failed store sends nothing
+			t, named = its, record
+			return record.Kind != posting.Post
+		})
+		if named != nil && p.canSignAnew(&t, named) {
+			_, misdated := p.rightDate(&t, named)
+			unsettled = misdated || t.Doubt != nil && !p.Clock.Confirmed() || p.isMislabelled(&t, named)
+			labels = append(labels, named.Labels...)
+		}
+	}
+	return unsettled
+}

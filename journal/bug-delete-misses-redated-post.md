@@ -1,0 +1,13 @@
+# A pending delete never took effect if its post was signed anew
+
+**Found by** an independent, model-run test of the clients.
+
+**How it showed.** A phone whose clock was 5 s fast took a post offline, and the laptop deleted that id. The phone saved the post under a new id, and the delete waited for ever.
+
+**Cause.** Only the phone can finish that delete, and it looked for recalls only after a start, a cancel or a hold.
+
+**Fix.** Signing anew begins those looks too.
+
+**What is left.** Removing the identity erases the link between the two ids. After a new import, a repeat of the `request_id` says `deleted` of a post that shows.
+
+**Test.** `TestADeleteElsewhereFindsAPostThatWasSignedAnew`.
