@@ -56,7 +56,7 @@ func (p *Peer) startGateway(ctx context.Context, host Config, listener net.Liste
 	} else {
 		sites.Any = len(host.GatewayOrigins)+len(host.GatewayHosts) == 0
 	}
-	server := gateway.Serve(listener, guests, sites, log)
+	server := gateway.Serve(listener, guests.node, sites, log)
 	p.gatewayAddr = listener.Addr().(*net.TCPAddr).AddrPort()
 	p.closeGateway = sync.OnceValue(func() error { return errors.Join(server.Close(), guests.Close()) })
 	return nil

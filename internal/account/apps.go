@@ -189,8 +189,8 @@ func (a *Account) submitCutoff(ctx context.Context, cutoff *posting.Record) (api
 	return api.Outcome{State: api.Saved, Until: posting.FirstAt(until).Time()}, nil
 }
 
-// open verifies a signed write, and keeps the permit that comes with a key's first.
-func (a *Account) open(signed api.Prepared) (*posting.Record, error) {
+// Verify returns the record of a signed write.
+func (a *Account) Verify(signed api.Prepared) (*posting.Record, error) {
 	if count := len(signed.Messages); count < 1 || count > 2 || len(signed.Signatures) != count {
 		return nil, api.Errorf(api.ErrInvalid, "send the messages as they were prepared, with one signature for each")
 	}
@@ -203,6 +203,15 @@ func (a *Account) open(signed api.Prepared) (*posting.Record, error) {
 	}
 	if err != nil {
 		return nil, api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	return record, nil
+}
+
+// open verifies a signed write, and keeps the permit that comes with a key's first.
+func (a *Account) open(signed api.Prepared) (*posting.Record, error) {
+	record, err := a.Verify(signed)
+	if err != nil {
+		return nil, err
 	}
 	delegate, permitted := a.delegates.of(record.Author)
 	if permitted {

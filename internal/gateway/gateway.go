@@ -15,6 +15,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/httpapi"
+	"github.com/murmur-search/murmur/internal/posting"
 )
 
 const (
@@ -27,6 +28,15 @@ const (
 	// maxConnections leaves the host's own peer its file descriptors.
 	maxConnections = 512
 )
+
+// Peer is the one that a gateway's callers share.
+type Peer interface {
+	api.Peer
+	// Verify returns the record of a signed write.
+	Verify(signed api.Prepared) (*posting.Record, error)
+	// ForgetOldReceipts frees disk, and loses no pending write.
+	ForgetOldReceipts() error
+}
 
 // Status is all that a gateway says about itself.
 type Status struct {
@@ -43,7 +53,7 @@ type Server struct {
 }
 
 // Serve runs a gateway until Close, which also closes the listener.
-func Serve(listener net.Listener, peer api.Peer, sites Sites, log *slog.Logger) *Server {
+func Serve(listener net.Listener, peer Peer, sites Sites, log *slog.Logger) *Server {
 	streams, stopStreams := context.WithCancel(context.Background())
 	s := &Server{stopStreams: stopStreams, served: make(chan error, 1), http: &http.Server{
 		Handler:        handler(streams, peer, sites, log),
@@ -71,13 +81,13 @@ func (s *Server) Close() error {
 	return nil
 }
 
-func handler(streams context.Context, peer api.Peer, sites Sites, log *slog.Logger) http.Handler {
+func handler(streams context.Context, peer Peer, sites Sites, log *slog.Logger) http.Handler {
 	status := func(r *http.Request) (int, any, error) {
 		status, err := peer.Status(r.Context())
 		return http.StatusOK, Status{Ready: status.Ready, Network: status.Network, Rate: status.Rate}, err
 	}
 	config := httpapi.Config{Peer: newThrifty(peer), Routes: map[string]httpapi.Route{"GET /v1/status": status}, Log: log}
-	return forSites(sites, httpapi.Public(streams, config, newCallers().admit))
+	return forSites(sites, withCaller(httpapi.Public(streams, config, newCallers().admit)))
 }
 
 // forSites refuses all others, and is all of CORS for an API that has neither cookies nor tokens.

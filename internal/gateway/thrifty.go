@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
 )
 
 const (
@@ -18,14 +19,15 @@ const (
 	maxSuggesting = 2
 )
 
-// thrifty is a peer that does only so much work for keys and suggestions.
+// thrifty is a peer that does only so much work for keys, suggestions and each caller's writes.
 type thrifty struct {
-	api.Peer
+	Peer
+	backlogs              backlogs
 	preparing, suggesting *semaphore.Weighted
 }
 
-func newThrifty(peer api.Peer) thrifty {
-	return thrifty{peer, semaphore.NewWeighted(maxPreparing), semaphore.NewWeighted(maxSuggesting)}
+func newThrifty(peer Peer) thrifty {
+	return thrifty{peer, newBacklogs(peer), semaphore.NewWeighted(maxPreparing), semaphore.NewWeighted(maxSuggesting)}
 }
 
 func (t thrifty) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
@@ -46,4 +48,21 @@ func (t thrifty) Prepare(ctx context.Context, write api.Write) (prepared api.Pre
 		err = api.Errorf(api.ErrUnavailable, "the gateway could not prepare the write in %v; try again", preparePatience)
 	}
 	return prepared, err
+}
+
+func (t thrifty) Submit(ctx context.Context, signed api.Prepared) (api.Outcome, error) {
+	record, err := t.Verify(signed)
+	if err != nil {
+		return api.Outcome{}, err
+	}
+	done, err := t.backlogs.admit(ctx, record.Author.String(), record.Kind == posting.Tombstone)
+	if err != nil {
+		return api.Outcome{}, err
+	}
+	defer done()
+	outcome, err := t.Peer.Submit(ctx, signed)
+	if errors.Is(err, api.ErrDiskFull) && t.ForgetOldReceipts() == nil {
+		return t.Peer.Submit(ctx, signed)
+	}
+	return outcome, err
 }
