@@ -182,7 +182,7 @@ func (q *Query) MentionsMe() bool {
 	return slices.Contains(q.labels, toMe) || slices.Contains(q.labels, "-"+toMe)
 }
 
-// For returns the query with a key in place of to:me.
+// For returns the query with a key in place of to:me. The zero key is nobody's, so no post is to it.
 func (q *Query) For(me [32]byte) *Query {
 	if !q.MentionsMe() {
 		return q
@@ -197,6 +197,13 @@ func (q *Query) For(me [32]byte) *Query {
 		return replaced
 	}
 	mine := *q
-	mine.labels, mine.terms = with(q.labels), with(q.terms)
+	switch {
+	case me != [32]byte{}:
+	case slices.Contains(q.labels, toMe):
+		mine.labels = append(slices.Clip(q.labels), "-"+toMe)
+	default:
+		mine.labels = slices.DeleteFunc(slices.Clone(q.labels), func(label string) bool { return label == "-"+toMe })
+	}
+	mine.labels, mine.terms = with(mine.labels), with(q.terms)
 	return &mine
 }

@@ -113,3 +113,15 @@ func TestASearchByLabelIsAsQuickAsOneByWord(t *testing.T) {
 		}
 	})
 }
+
+func TestNoPostIsToAnIdentityThatHasNotBeenMade(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		w.Save(w.Peers[0], api.Draft{Text: "spam", Labels: []string{"to:" + strings.Repeat("0", 64)}})
+		phone := w.Phone()
+		for query, want := range map[string]int{"to:me": 0, "spam to:me": 0, "spam -to:me": 1} {
+			if got := w.FindAll(phone, query, 1); len(got) != want {
+				t.Errorf("%q finds %q", query, got)
+			}
+		}
+	})
+}
