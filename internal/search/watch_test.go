@@ -98,6 +98,7 @@ func (s *stage) expect(seconds int, want string) {
 				said, first, last = append(said, fmt.Sprint(n, "-", n)), n, n
 			case e.Kind == api.EventDeleted:
 				said = append(said, fmt.Sprint("deleted ", n))
+			case e.OnlyLate: // nothing is lacking
 			case e.Kind == api.EventSkipped:
 				said = append(said, "skipped from "+at(e.Since)+" to "+at(e.Until))
 			default:
