@@ -210,7 +210,7 @@ paths:
         "200":
           description: >-
             Server-sent events. The data of a `post` event is a Post, and that of an `error` event an Error. That of `deleted` has
-            an `id`. That of `skipped` has `since` and `until`, and that of `current` has `since`. A missing `since` is no bound.
+            an `id`. That of `skipped` has `since`, `until` and perhaps `only_late`, and that of `current` has `since`. A missing `since` is no bound.
           content: {text/event-stream: {}}
         default: {$ref: "#/components/responses/Error"}
 

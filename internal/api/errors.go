@@ -19,6 +19,9 @@ var (
 	ErrDiskFull    = errors.New("disk full")
 )
 
+// ErrStopped is the ErrUnavailable of a peer in this process that has been closed, so that waiting cannot help.
+var ErrStopped = Errorf(ErrUnavailable, "the peer has stopped")
+
 // Errorf returns an error of one of the kinds above that reads as its message alone.
 func Errorf(kind error, format string, args ...any) error {
 	return &kindError{kind, fmt.Errorf(format, args...)}

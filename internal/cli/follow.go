@@ -16,7 +16,7 @@ func (s *session) follow(ctx context.Context, me api.Peer, request api.Request, 
 	if !s.json {
 		fmt.Fprintln(s.notes, "Following. Ctrl-C stops.")
 	}
-	faltering := false
+	faltering, warnedOfLate := false, false
 	for event, err := range me.Watch(ctx, request) {
 		switch {
 		case errors.Is(err, api.ErrUnavailable) && !errors.Is(err, httpapi.ErrUnreachable):
@@ -29,6 +29,11 @@ func (s *session) follow(ctx context.Context, me api.Peer, request api.Request, 
 			err = s.show(event.Post, func() { names.print(ctx, s, event.Post) })
 		case event.Kind == api.EventDeleted:
 			fmt.Fprintln(s.notes, "Deleted by its author: "+text.Printable(event.ID))
+		case event.OnlyLate:
+			if !warnedOfLate {
+				fmt.Fprintln(s.notes, "From now on, matches that are saved long after their dates are skipped.")
+			}
+			warnedOfLate = true
 		case event.Kind == api.EventSkipped:
 			fmt.Fprintln(s.notes, "Some matches were skipped. To find them, search with "+datesOf(event))
 		case event.Kind == api.EventCurrent && faltering:

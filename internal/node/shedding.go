@@ -19,6 +19,9 @@ type entrance struct {
 
 // unlessBusy makes a read, or refuses it at once. A queue would only spend the time that the read has.
 func unlessBusy[T any](ctx context.Context, n *Node, read func(context.Context) (api.Answer[T], error)) (api.Answer[T], error) {
+	if n.reader.Closed() {
+		return api.Answer[T]{}, api.ErrStopped
+	}
 	began, admitted := n.entrance.enter()
 	if admitted {
 		defer n.entrance.leave(began)

@@ -31,7 +31,7 @@ func (r *Reader) planFor(ctx context.Context, w *watch, search text.Search, me M
 	if !w.opened {
 		return r.plan(ctx, search, me)
 	}
-	return r.replan(ctx, search, me, last.named, w.shows)
+	return r.replan(ctx, search, me, last, w.shown())
 }
 
 func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield func(api.Event, error) bool) error {
@@ -45,6 +45,7 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 	defer cancel()
 	var p plan
 	var plannedAt time.Time
+	changes := slices.ContainsFunc(search, canChange)
 	me, hasUnmuted := notingUnmutes(me)
 	bill, isAnother := readBill{expected: len(search)}, changesOfMe(search, me)
 	hasChanged := func() bool { return isAnother() || hasUnmuted() }
@@ -56,7 +57,7 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 		w.resume(*request.Resume)
 	}
 	for r.ctx.Err() == nil {
-		if now := r.Verifier.Now(); !p.sure || slices.ContainsFunc(search, hasNames) && now.Sub(plannedAt).Abs() >= lookBackEvery {
+		if now := r.Verifier.Now(); !p.sure || changes && now.Sub(plannedAt).Abs() >= lookBackEvery {
 			if p, err = r.planFor(ctx, w, search, me, p); err != nil {
 				return err
 			}
@@ -69,7 +70,7 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 			}
 		}
 		if ctx.Err() != nil || turn.falters && !yield(api.Event{}, errFaltering) {
-			break
+			return nil
 		}
 		next := time.Now().Add(turn.pause)
 		if turn.meanwhile != nil {
@@ -83,7 +84,7 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 			break
 		}
 	}
-	return nil
+	return api.ErrStopped // or else ctx has ended, which is not reported
 }
 
 // rest waits until a stream has a reason for a turn, and reports false if it has ended instead.
@@ -114,10 +115,10 @@ func (r *Reader) rest(ctx context.Context, w *watch, v *vigil, hasChanged func()
 	}
 }
 
-// changesOfMe returns a test of whether from:me has come to stand for another key, of which no holder can tell.
+// changesOfMe returns a test of whether "me" has come to stand for another key, of which no holder can tell.
 func changesOfMe(search text.Search, me Me) func() bool {
 	hasMe := func(a text.Alternative) bool {
-		return slices.ContainsFunc(a.Lists(), func(list text.Authors) bool { return list.Me })
+		return a.MentionsMe() || slices.ContainsFunc(a.Lists(), func(list text.Authors) bool { return list.Me })
 	}
 	if !slices.ContainsFunc(search, hasMe) {
 		return func() bool { return false }

@@ -29,6 +29,8 @@ type plan struct {
 	// named are the keys that usernames and from:me stand for, and unborne the usernames that nobody has.
 	named   []posting.Key
 	unborne []string
+	// mentioned are the key that to:me stands for, and the former ones under which posts are still shown.
+	mentioned []posting.Key
 }
 
 func parseSearch(query string) (text.Search, error) {
@@ -41,7 +43,7 @@ func parseSearch(query string) (text.Search, error) {
 
 // plan refuses a search for a name that nobody has.
 func (r *Reader) plan(ctx context.Context, search text.Search, me Me) (plan, error) {
-	p, err := r.replan(ctx, search, me, nil, nobody)
+	p, err := r.replan(ctx, search, me, plan{}, nil)
 	if err == nil && len(p.unborne) > 0 {
 		err = api.Errorf(api.ErrInvalid, "nobody is called @%s", p.unborne[0])
 	}
@@ -53,10 +55,12 @@ func nobody(posting.Key) bool { return false }
 // replan does not. It also finds the deletes of the authors who are shown, and whom a name no longer lets in:
 // some that were named before, and any that it now excludes.
 func (r *Reader) replan(
-	ctx context.Context, search text.Search, me Me, named []posting.Key, shown func(posting.Key) bool,
+	ctx context.Context, search text.Search, me Me, last plan, shown []*posting.Record,
 ) (plan, error) {
-	unshown := func(key posting.Key) bool { return !shown(key) }
-	p := plan{sure: true, named: without(named, unshown)}
+	unshown := func(key posting.Key) bool {
+		return !slices.ContainsFunc(shown, func(post *posting.Record) bool { return post.Author == key })
+	}
+	p := plan{sure: true, named: without(last.named, unshown)}
 	bearers, err := r.bearersOf(ctx, search, &p)
 	if err != nil {
 		return p, err
@@ -68,7 +72,12 @@ func (r *Reader) replan(
 			if err != nil {
 				return p, err
 			}
-			a.Query = a.For(key)
+			parts = append(parts, r.formerMentions(&p, a.Query, key, last.mentioned, shown)...)
+			var possible bool
+			if a.Query, possible = queryFor(a.Query, key); !possible {
+				parts = append(parts, unasked(a.Query, true))
+				continue
+			}
 		}
 		except, err := keysOf(a.Except, bearers, me)
 		if err != nil {
@@ -91,7 +100,7 @@ func (r *Reader) replan(
 			p.named = append(p.named, without(authors, func(key posting.Key) bool { return slices.Contains(p.named, key) })...)
 			gone := without(except, unshown)
 			if a.HasAuthors() {
-				gone = without(named, func(key posting.Key) bool { return unshown(key) || slices.Contains(authors, key) })
+				gone = without(last.named, func(key posting.Key) bool { return unshown(key) || slices.Contains(authors, key) })
 			}
 			if len(gone) > 0 {
 				parts = append(parts, onlyDeletes(r.among(a.Query, gone, nobody)))
@@ -108,6 +117,9 @@ func (r *Reader) anyoneBut(query *text.Query, except []posting.Key, me Me) finde
 	hidden := func(key posting.Key) bool { return slices.Contains(except, key) || me.Hides(key) }
 	return r.oneQuery(shard.MatchQuery(query), query, hidden)
 }
+
+// canChange reports whether an alternative can come to match other posts.
+func canChange(a text.Alternative) bool { return hasNames(a) || a.MentionsMe() }
 
 // hasNames reports whether an alternative's authors can change.
 func hasNames(a text.Alternative) bool {

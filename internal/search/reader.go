@@ -85,6 +85,9 @@ func (r *Reader) Close() {
 	r.workers.Wait()
 }
 
+// Closed reports whether Close has been called.
+func (r *Reader) Closed() bool { return r.ctx.Err() != nil }
+
 // Find returns the newest version of one record in a term's shards, or nil. sure says that a quorum answered.
 func (r *Reader) Find(ctx context.Context, home shard.Shard, id posting.ID) (found *posting.Record, sure bool) {
 	found, covered := r.find(ctx, home, id)

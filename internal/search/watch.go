@@ -17,7 +17,7 @@ import (
 //	the head     the first page, at each turn, which relays serve when it is hot
 //	a catch-up   what lies between that and the posts that were last seen whole after they were due
 //	a sweep      one page of the older posts that it looks after, for those that came late and for deletes
-//	strays       posts that it gave before it was sure, and that turned out to lie below its horizon, for their deletes alone
+//	strays       posts that it gave and that lie below its horizon, for their deletes alone
 
 const (
 	turnEvery = time.Second
@@ -225,7 +225,7 @@ func (w *watch) lookBack(now time.Time, reached posting.ID) {
 	if !now.Before(w.nextSweep) {
 		w.sweep(now, reached)
 	}
-	if !w.crowded && !now.Before(w.nextStrays) {
+	if w.hasTimeForStrays() && !now.Before(w.nextStrays) {
 		w.lookAtStrays(now)
 	}
 }
@@ -263,6 +263,9 @@ func (w *watch) sweep(now time.Time, reached posting.ID) {
 		w.wholeAt = now
 	}
 }
+
+// hasTimeForStrays is false while the replicas are to be spared.
+func (w *watch) hasTimeForStrays() bool { return !w.crowded && !w.sampling }
 
 func (w *watch) strays() (ids []posting.ID) {
 	for id, record := range w.given {
@@ -312,14 +315,9 @@ func (w *watch) read(q quest) finding {
 	return f
 }
 
-// shows reports whether a post by an author has been given and not taken back.
-func (w *watch) shows(author posting.Key) bool {
-	for _, record := range w.given {
-		if record != nil && record.Author == author {
-			return true
-		}
-	}
-	return false
+// shown returns the posts that have been given and not taken back.
+func (w *watch) shown() []*posting.Record {
+	return without(slices.Collect(maps.Values(w.given)), func(record *posting.Record) bool { return record == nil })
 }
 
 // take notes a finding's posts and deletes.
@@ -336,19 +334,23 @@ func (w *watch) take(f finding) {
 	}
 }
 
-// trim lets the oldest posts go, after a last look among them.
+// trim forgets the oldest posts, after a last look among them.
 func (w *watch) trim() {
 	below := slices.SortedFunc(maps.Keys(w.given), posting.ID.Compare)[len(w.given)-keptWatched]
-	reached, ok := w.readDown(below, w.horizon)
-	w.letGo(below, ok && reached == w.horizon)
-}
-
-// letGo raises the horizon. It owns up to what it leaves behind, unless that was settled and has just been looked at.
-func (w *watch) letGo(below posting.ID, looked bool) {
-	if !looked || w.settled.Compare(below) < 0 {
-		w.events = append(w.events, api.Event{Kind: api.EventSkipped, Since: timeOf(w.horizon), Until: below.Time().Add(time.Microsecond)})
+	if below.Compare(w.horizon) > 0 {
+		reached, ok := w.readDown(below, w.horizon)
+		w.letGo(below, ok && reached == w.horizon)
 	}
 	maps.DeleteFunc(w.given, func(id posting.ID, _ *posting.Record) bool { return id.Compare(below) < 0 })
+}
+
+// letGo raises the horizon, and owns up to what it leaves behind.
+// Even if that was settled and has just been looked at, a post of any date may yet be saved.
+func (w *watch) letGo(below posting.ID, looked bool) {
+	w.events = append(w.events, api.Event{
+		Kind: api.EventSkipped, Since: timeOf(w.horizon), Until: below.Time().Add(time.Microsecond),
+		OnlyLate: looked && w.settled.Compare(below) >= 0,
+	})
 	w.horizon, w.settled = below, higher(w.settled, below)
 }
 

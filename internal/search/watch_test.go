@@ -233,3 +233,37 @@ func TestAStreamLooksAfterWhatAFlaggedOpeningGave(t *testing.T) {
 	s.tombstones = append(s.tombstones, s.numbered(1))
 	s.expect(6, "deleted 1")
 }
+
+func TestAStreamThatKeepsUpOwnsUpToPostsThatComeTooLate(t *testing.T) {
+	for _, relayed := range []bool{false, true} {
+		s := newStage(t)
+		s.relayed = relayed
+		var ownedUpTo time.Time
+		for range 250 {
+			s.post(5, 0, time.Second/5)
+			for _, e := range s.step().events {
+				switch {
+				case e.Kind == api.EventSkipped && !e.Since.After(ownedUpTo):
+					if ownedUpTo = e.Until; !e.OnlyLate {
+						t.Fatalf("relayed %t: it says that it fell behind", relayed)
+					}
+				case e.Kind == api.EventCurrent && e.Since.After(ownedUpTo):
+					t.Fatalf("relayed %t: a post from before %v that is saved now is dropped in silence", relayed, e.Since)
+				}
+			}
+		}
+		if ownedUpTo.IsZero() {
+			t.Errorf("relayed %t: it let nothing go", relayed)
+		}
+	}
+}
+
+func TestAStreamThatFellBehindReportsTheDeletesOfWhatItGave(t *testing.T) {
+	s := newStage(t)
+	s.post(3, time.Minute, time.Second)
+	s.expect(1000, "1-3, current since ever")
+	s.post(900, 0, time.Second/100)
+	s.expect(1, "384-903, skipped from ever to 995, current since 995")
+	s.tombstones = append(s.tombstones, s.numbered(2))
+	s.expect(10, "deleted 2")
+}

@@ -152,6 +152,13 @@ func (q *Query) By(author [32]byte) *Query {
 	return &by
 }
 
+// ForNobody is For where whoever searches has no key, and so no mentions. It reports false if nothing can match.
+func (q *Query) ForNobody() (_ *Query, possible bool) {
+	nobodys := *q
+	nobodys.labels = slices.DeleteFunc(slices.Clone(q.labels), func(label string) bool { return label == "-"+toMe })
+	return &nobodys, !nobodys.MentionsMe()
+}
+
 // Narrows reports whether the query leaves out posts for their labels, or for words that they have.
 func (q *Query) Narrows() bool { return len(q.excluded)+len(q.labels) > 0 }
 

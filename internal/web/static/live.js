@@ -32,7 +32,7 @@ export async function keepFollowing(query, newest, signal, { onPost, onDeleted, 
   const handlers = {
     post: onPost,
     deleted: ({ id }) => onDeleted(id),
-    skipped,
+    skipped: (range) => range.only_late || skipped(),
     error: ({ error }) => fallBehind(`Live results may be missing: ${error.message}.`),
     current: ({ since }) => {
       if (isBehind) catchUp();
