@@ -28,7 +28,8 @@ var (
 )
 
 // take verifies and keeps what a neighbour has sent. It returns the last key, and how many entries were new.
-func (r *Replica) take(from peerid.Peer, fetched *wire.Fetched, copied bool) (last shard.Key, kept int, err error) {
+// of is the piece that they were compared in, and nil for those that its log has listed.
+func (r *Replica) take(from peerid.Peer, fetched *wire.Fetched, of *piece) (last shard.Key, kept int, err error) {
 	entries, t := make([]shard.Entry, 0, len(fetched.Entries)), r.table.Load()
 	for _, stocked := range fetched.Entries {
 		e, err := stocked.Entry()
@@ -44,14 +45,14 @@ func (r *Replica) take(from peerid.Peer, fetched *wire.Fetched, copied bool) (la
 			}
 			return last, 0, err
 		}
-		if wanted && (!copied || !r.handovers.isDrained(&e)) {
+		if wanted && (of == nil || !r.handovers.isDrained(&e, of.began)) {
 			entries = append(entries, e)
 		}
 	}
 	if err := r.inherit(fetched); err != nil {
 		return last, 0, err
 	}
-	return last, len(entries), r.keep(entries, copied && len(entries) > bulkAbove)
+	return last, len(entries), r.keep(entries, of != nil && len(entries) > bulkAbove)
 }
 
 // examine verifies an entry from a neighbour, unless it is of no use here.

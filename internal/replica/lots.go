@@ -80,7 +80,7 @@ func keyAfter(key shard.Key) []byte { return append(key[:], 0) }
 
 // copyPage fetches the first entries of a lot, and returns what is left of it.
 func (r *repairer) copyPage(ctx context.Context, c *piece, l lot, firstCopy bool) (rest lot, err error) {
-	if l = r.undrained(l); l.from == nil {
+	if l = r.undrained(c, l); l.from == nil {
 		return l, nil
 	}
 	reached, more, err := r.fetch(ctx, c, wire.Fetch{From: l.from, To: l.to}, firstCopy)
@@ -92,13 +92,13 @@ func (r *repairer) copyPage(ctx context.Context, c *piece, l lot, firstCopy bool
 	case bytes.Compare(reached[:], l.from) < 0 || bytes.Compare(reached[:], l.to) > 0:
 		return l, errNoProgress
 	}
-	return r.undrained(lot{keyAfter(reached), l.to}), nil
+	return r.undrained(c, lot{keyAfter(reached), l.to}), nil
 }
 
 // undrained returns a lot without the handed-over ranges that it begins with.
-func (r *repairer) undrained(l lot) lot {
+func (r *repairer) undrained(c *piece, l lot) lot {
 	for next := shard.Key(l.from); bytes.Compare(l.from, l.to) <= 0; {
-		last, drained := r.drained(next)
+		last, drained := r.drained(next, c.began)
 		if !drained {
 			return l
 		}
@@ -137,7 +137,7 @@ func (r *repairer) help(ctx context.Context, p *source) bool {
 		return false
 	}
 	c := r.pieces[i]
-	l, own := c.waiting[len(c.waiting)-1], &piece{span: c.span, partner: p, from: peer}
+	l, own := c.waiting[len(c.waiting)-1], &piece{span: c.span, partner: p, from: peer, began: c.began}
 	c.waiting, c.out, c.helped = c.waiting[:len(c.waiting)-1], c.out+1, true
 	r.mu.Unlock()
 

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -111,20 +112,34 @@ func (s summarised) Ascend(from, to reconcile.Key, f func(reconcile.Item) bool) 
 // drainedThrough returns the last key of a handed-over range that holds a key, if comparisons may pass that range by.
 //
 // A peer that comes back with an old copy has a whole range of records that we have moved and forgotten. Fetched again,
-// they would go round the holders faster than those drain them. With a whole lease we have had every saved one,
-// and later ones come by the partners' logs. No range of lanes is passed by: once folded, the home answers for it.
-func (k *handoverKeeper) drainedThrough(key shard.Key) (last shard.Key, drained bool) {
+// they would go round the holders faster than those drain them. With a whole lease from after the comparison began
+// we have had every saved one. No range of lanes is passed by: once folded, the home answers for it.
+func (k *handoverKeeper) drainedThrough(key shard.Key, began time.Time) (last shard.Key, drained bool) {
 	parent, last, drained := k.drainedBy(key)
-	return last, drained && k.ownsPosition(parent)
+	return last, drained && k.mayPassBy(parent, began)
 }
 
 // isDrained is drainedThrough for a verified entry, which may itself show that an emptied home is a true one.
-func (k *handoverKeeper) isDrained(e *shard.Entry) bool {
+func (k *handoverKeeper) isDrained(e *shard.Entry, began time.Time) bool {
 	parent, _, drained := k.drainedBy(e.Key())
 	if drained && showsHome(e) {
 		k.sites.with(e.Shard.Home, func(one *site) { one.isHome = true })
 	}
-	return drained && parent == e.Shard && k.ownsPosition(parent)
+	return drained && parent == e.Shard && k.mayPassBy(parent, began)
+}
+
+// mayPassBy waits for the next renewal. If that needs the partner, its records may have been saved since the last.
+func (k *handoverKeeper) mayPassBy(parent shard.Shard, began time.Time) bool {
+	for k.ownsPosition(parent) {
+		role, since := k.r.RoleAt(parent.Position()), time.Since(began)
+		if whole := role.Current && !role.Partial; !whole || role.Age < since {
+			return whole
+		}
+		if since > beat+2*restFor || !async.Sleep(k.r.ctx, restFor/2) {
+			break
+		}
+	}
+	return false
 }
 
 func (k *handoverKeeper) drainedBy(key shard.Key) (parent shard.Shard, last shard.Key, drained bool) {

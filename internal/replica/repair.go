@@ -125,7 +125,7 @@ func (r *repairer) copyPiece(ctx context.Context, c *piece) error {
 			return r.copyAll(ctx, c, gap)
 		}
 		for _, item := range gap.Items {
-			if _, drained := r.drained(item.Key); !drained {
+			if _, drained := r.drained(item.Key, c.began); !drained {
 				keys = append(keys, item.Key)
 			}
 		}
@@ -164,7 +164,7 @@ func (r *repairer) fetch(ctx context.Context, c *piece, request wire.Fetch, firs
 		return reached, 0, errNoProgress
 	}
 	began := time.Now()
-	reached, kept, err := r.take(c.from, &fetched, true)
+	reached, kept, err := r.take(c.from, &fetched, c)
 	r.noteStored(time.Since(began))
 	if err == nil && 2*kept < len(fetched.Entries) && r.contested(c) {
 		err = errYield // the other partner is ahead

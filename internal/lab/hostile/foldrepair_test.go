@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 )
@@ -41,4 +42,26 @@ func TestRepairSkipsNoRangeThatAShardAnswersFor(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Three replicas save a post just as its range is handed over, and restart before anyone has polled them.
+func TestRepairSkipsNoHandedOverRangeBeforeALeaseVouchesForIt(t *testing.T) {
+	simulate(t, 20, func(w *world) {
+		post := must(w.signerOf(w.writer).Post(time.Now().Add(-time.Hour), word))
+		w.plantHandover(wordShard(), post.ID, shard.LaneDepth)
+		w.start()
+		saved, three := append(w.publish(1), post.ID.String()), w.replicas(wordShard())[:3]
+		w.plant(three, shard.Entry{Shard: wordShard(), Record: post})
+		for _, d := range three {
+			w.restart(d)
+		}
+		time.Sleep(2 * due)
+		w.net.Cut(addresses(w.reader), addresses(three...))
+		for _, d := range three {
+			d.host.SetLink(simnet.Link{Delay: time.Second}) // nor are they in time through a contact
+		}
+		if found, partial := w.search(w.reader, word); partial || !slices.Equal(found, saved) {
+			w.Errorf("found %d of 2 posts (partial: %t)", len(found), partial)
+		}
+	})
 }
