@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 )
@@ -124,6 +125,9 @@ func checkSet(name string, value any) (err error) {
 		if value == "" {
 			return emptyFields[strings.ToLower(name)]
 		}
+		if at, err := time.Parse(time.RFC3339, value); err == nil && at.IsZero() && timeFields[strings.ToLower(name)] {
+			return api.Errorf(api.ErrInvalid, "%s is a time that was never set: give a real one, or leave it out", name)
+		}
 	case []any:
 		for _, item := range value {
 			err = cmp.Or(err, checkSet(name, item))
@@ -135,6 +139,8 @@ func checkSet(name string, value any) (err error) {
 	}
 	return err
 }
+
+var timeFields = map[string]bool{"time": true, "until": true}
 
 var emptyFields = map[string]error{
 	"as":     errEmptyName,

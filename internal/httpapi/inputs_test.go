@@ -39,6 +39,8 @@ func TestARouteRefusesWhatItDoesNotTake(t *testing.T) {
 
 		{"POST /v1/purges", `{"all":true,"as":null}`},
 		{"POST /v1/purges", `{"all":true,"until":null}`},
+		{"POST /v1/purges", `{"all":true,"until":"0001-01-01T00:00:00Z"}`},
+		{"POST /v1/posts", `{"text":"hello","time":"0001-01-01T01:00:00.000+01:00"}`},
 		{"POST /v1/posts", `{"text":"hello","as":null}`},
 		{"POST /v1/posts", `{"text":"hello","labels":[null]}`},
 		{"PUT /v1/profile", `{"username":"ana","as":null}`},
