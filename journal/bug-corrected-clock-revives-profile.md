@@ -12,4 +12,6 @@
 
 **Cost.** A whole profile or removal of doubtful age waits until the network can be read, if the secret may be elsewhere.
 
+**What is left.** If a clock is set between two offline runs by less than the time offline, its wrong reading is a possible one. The change is then ordered by that reading, or by the next run's error. Two of 100 random schedules met this.
+
 **Test.** `TestAProfileByAClockThatIsPutRightUndoesNoRemoval`, `TestAnEditDoesNotInheritTheVersionOfAFastClock` and `TestOneDevicesEditsKeepTheirOrderWhateverItsClockDoes`.

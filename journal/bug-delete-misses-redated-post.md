@@ -9,5 +9,6 @@
 **Fix.** Signing anew begins those looks too.
 
 **What is left.** Removing the identity erases the link between the two ids. After a new import, a repeat of the `request_id` says `deleted` of a post that shows.
+No replica takes a delete that is dated ahead. So if the clock was an hour fast, another device's delete of the first id stays pending for that hour.
 
 **Test.** `TestADeleteElsewhereFindsAPostThatWasSignedAnew`.

@@ -8,8 +8,11 @@
 
 **Fix.** The edit's task has the version on which it was made. If the later version still has one of the edit's fields as it was there, the edit is held as `profile`. Confirming puts it on top. A removal, or a later change of those fields, ends it.
 
+**Faults of the first version.** `TestRepliesStayTrueOnThreeDevicesWithOutagesAndWrongClocks` found three, by random schedules. Only edits were held, so a pending removal or whole profile was still lost to a later edit.
+A held change could not be cancelled, since any higher version was taken to have built on it. And a change by a right clock was dated early, and dropped, if the clock was fast after a restart.
+
 **Not chosen.** Merging unasked. A version does not say whether it was an edit or a whole profile, nor whether a removal came before it, so an old edit could publish what a saved write had taken away.
 
 **What is left.** Two devices that both read the profile before either's write arrives are both told `saved`, and the later wins whole. That is a window of about two round trips, and closing it needs replicas that compare versions. An edit also gives way if another device had changed its field before it was made, unseen.
 
-**Test.** `TestAnEditIsHeldIfALaterOneOfOtherFieldsOvertakesIt` and `TestARemovalEndsAHeldEdit`. `TestKnownBugOfTwoEditsAtTheSameMomentOneIsLost` shows what is left.
+**Test.** `TestAnEditIsHeldIfALaterOneOfOtherFieldsOvertakesIt` and the others in `heldedits_test.go`. `TestKnownBugOfTwoEditsAtTheSameMomentOneIsLost` shows what is left.

@@ -24,6 +24,7 @@ const (
 
 var (
 	errBeingPurged = api.Errorf(api.ErrUnavailable, "the identity's posts of that date are being deleted; wait for that, or cancel it")
+	errPurgeHeld   = api.Errorf(api.ErrConflict, "a held purge would delete a post of that date; confirm or cancel it")
 	errLeaving     = api.Errorf(api.ErrConflict, "the identity is leaving; to write again, cancel its pending purge")
 )
 
@@ -101,6 +102,11 @@ func (ps *purges) any(author posting.Key, which func(*purge) bool) bool {
 
 func (ps *purges) isLeaving(author posting.Key) bool {
 	return ps.any(author, func(p *purge) bool { return p.Leaving })
+}
+
+// mayYetTake reports whether a purge that waits for its member would delete a post of this peer.
+func (ps *purges) mayYetTake(post *posting.Record) bool {
+	return ps.any(post.Author, func(p *purge) bool { return p.Stage == unconfirmed && p.covers(post.ID) })
 }
 
 // barred says why a post may not go out.

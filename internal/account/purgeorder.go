@@ -184,6 +184,9 @@ func (o purgeOrder) copied() purgeOrder {
 // cancelled since. So that one takes only what is older than it, until it is asked for again.
 func (o purgeOrder) resumed() purgeOrder {
 	o.Restored = o.Restored || o.Stage == running && o.Leaving
+	if o.Stage == unconfirmed && o.Own == endless { // as the fourth release upgraded one that had no date
+		o.Own = max(o.Until, uint64(o.Accepted))
+	}
 	return o
 }
 

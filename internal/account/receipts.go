@@ -38,6 +38,9 @@ func (a *Account) post(ctx context.Context, post *posting.Record, origin publish
 	if unchecked && !repeats && a.mayBeElsewhere(post.Author) {
 		return api.Receipt{}, api.Errorf(api.ErrUnavailable, "the post was saved before, but too few replicas answer to tell whether it has been deleted since")
 	}
+	if !repeats && a.purges.mayYetTake(post) {
+		return api.Receipt{}, errPurgeHeld
+	}
 	receipt, err := a.publisher.Post(ctx, post, origin)
 	if repeats && errors.Is(err, api.ErrNotFound) {
 		return a.recoverReceipt(ctx, post.Author, id)

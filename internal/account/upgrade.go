@@ -94,7 +94,10 @@ func upgradeOrders(w store.Writer) error {
 		if !order.isOld() {
 			continue
 		}
-		if order = order.upgraded(); order.Stage == unconfirmed && api.CheckImportName(order.Import) == nil {
+		if order = order.upgraded(); order.Own == endless {
+			order.Own = max(order.Until, aboveStoredPosts(w, order.Author))
+		}
+		if order.Stage == unconfirmed && api.CheckImportName(order.Import) == nil {
 			p := purge{purgeOrder: order, members: membersOf(w, order)}
 			err = cmp.Or(err, publish.HoldWrites(w, func(r *posting.Record) bool {
 				return r.Author == p.Author && r.Kind == posting.Post && p.covers(r.ID)
@@ -103,6 +106,16 @@ func upgradeOrders(w store.Writer) error {
 		err = cmp.Or(err, order.put(w))
 	}
 	return err
+}
+
+// aboveStoredPosts returns a date above those of all of an author's posts that have a receipt or are pending.
+func aboveStoredPosts(tx store.Reader, author posting.Key) (above uint64) {
+	for _, key := range slices.Concat(keysUnder(tx, store.Receipts, nil), keysUnder(tx, store.Outbox, nil)) {
+		if id := posting.ID(key); id.By(author) {
+			above = max(above, id.Order()+1)
+		}
+	}
+	return above
 }
 
 // sharedMutes returns the keys that earlier releases muted for all identities.

@@ -172,7 +172,10 @@ func (s *session) checkRemoved(ctx context.Context, key string) error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(pending, func(w api.PendingWrite) bool { return w.Kind == api.ProfileWrite && w.Key == key }) {
+	goesOn := func(w api.PendingWrite) bool {
+		return w.Kind == api.ProfileWrite && w.Key == key && w.Held != api.ByProfile
+	}
+	if slices.ContainsFunc(pending, goesOn) {
 		return api.Errorf(api.ErrConflict, "the removal of the profile is not yet saved")
 	}
 	switch answer, err := s.peer.Profile(ctx, key); {

@@ -59,6 +59,11 @@ func (c *Clock) When(m *Moment) (earliest, likeliest time.Time, known bool) {
 	return time.UnixMicro(min(first, guess)), time.UnixMicro(guess), true
 }
 
+// MayHaveBeenRight reports whether a moment is of an earlier run, and its own reading lies before this one's start.
+func (c *Clock) MayHaveBeenRight(m *Moment) bool {
+	return m.Run != c.start.UnixNano() && m.Wall <= c.Now().Add(-c.passed()).UnixMicro()+slack
+}
+
 // squeeze fits a day's moments into a second, in their order.
 const squeeze = 24 * 60 * 60
 

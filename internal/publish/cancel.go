@@ -29,6 +29,8 @@ func (p *Publisher) Cancel(ctx context.Context, id string) (api.State, error) {
 		state, err = j.await(ctx)
 	case j.record.Kind == posting.Post:
 		state, err = j.cancelPost(ctx)
+	case j.mayBeMade():
+		err = errMayBeMade
 	case j.record.Kind == posting.Profile:
 		err = j.cancelProfile(ctx)
 	default:
@@ -39,6 +41,12 @@ func (p *Publisher) Cancel(ctx context.Context, id string) (api.State, error) {
 	}
 	return state, err
 }
+
+var errMayBeMade = api.Errorf(api.ErrUnavailable,
+	"this write may have been made before the folder was restored; try again once the network can tell")
+
+// mayBeMade reports whether the original of a copied folder may have sent the write.
+func (j *job) mayBeMade() bool { return j.caution.Load().Copied && !j.unmade.Load() }
 
 func (p *Publisher) takeCancelTurn(ctx context.Context, id string) (done func(), err error) {
 	return p.TakeTurn(ctx, "cancel "+id)
@@ -105,9 +113,12 @@ func (j *job) withdrawPost() error {
 }
 
 func (j *job) cancelPost(ctx context.Context) (api.State, error) {
-	err := j.withdrawPost()
+	err := errMayBeMade
+	if !j.mayBeMade() {
+		err = j.withdrawPost()
+	}
 	signer, ok := j.secretOf(j.record.Author)
-	if !errors.Is(err, errSent) || !ok {
+	if !errors.Is(err, errSent) && !errors.Is(err, errMayBeMade) || !ok {
 		return "", err
 	}
 	tombstone, err := signer.Tombstone(j.record.ID)
@@ -128,7 +139,7 @@ func (j *job) cancelProfile(ctx context.Context) error {
 		return err
 	}
 	defer sent()
-	if j.isBuiltOn(j.record) {
+	if !j.isHeld() && j.isBuiltOn(j.record) {
 		return errBuiltOn
 	}
 	return j.leaveOutbox(leaveNothing)

@@ -58,7 +58,7 @@ func (j *job) confirm() error {
 	}
 	heard, seen := j.heard(j.record.Author), Newest(j.Seen(j.record.Author)).Version
 	return j.changeCaution(func(c caution) caution {
-		if hold == api.ByProfile {
+		if j.record.Kind == posting.Profile {
 			c = c.overtakenBy(max(c.Overtaken, seen))
 		}
 		return c.confirmed(heard, hold == api.ByFlag)
@@ -110,10 +110,12 @@ func (j *job) awaitConfirmation() {
 // It reports whether another look would be of no use.
 func (j *job) lookForAnswer() (final bool) {
 	if j.record.Kind == posting.Profile {
-		current, _ := j.FindProfile(j.ctx, j.record.Author)
+		current, sure := j.FindProfile(j.ctx, j.record.Author)
+		made := Newest(current).Version >= j.versionOf(&j.task, j.record)
+		j.unmade.CompareAndSwap(false, sure && !made)
 		// If the disk fails, the next look tries again.
 		switch newest, c := Newest(current), j.caution.Load(); {
-		case c.Copied && newest.Version >= j.versionOf(&j.task, j.record):
+		case c.Copied && made:
 			_ = j.changeCaution(caution.madeElsewhere)
 		case c.Overtaken > 0 && newest.Version > c.Overtaken && !j.mayStillCount(newest):
 			_ = j.changeCaution(func(c caution) caution { return c.overtakenBy(0) })
@@ -131,6 +133,7 @@ func (j *job) lookForAnswer() (final bool) {
 	case found != nil && isPost && j.caution.Load().Copied:
 		return j.changeCaution(caution.madeElsewhere) == nil
 	}
+	j.unmade.CompareAndSwap(false, sure)
 	return sure && !j.Sent // a purge may yet list a post that has partly gone out
 }
 

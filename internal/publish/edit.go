@@ -71,7 +71,7 @@ type Update struct {
 // is kept or refused, and the next update can build on it.
 func (p *Publisher) Profile(ctx context.Context, u Update, origin Origin, decided func()) (api.ProfileReceipt, error) {
 	t := task{Record: u.Profile.Raw, Keeps: u.Keeps, Builds: u.Builds, Above: Newest(u.Former...).Version}
-	if u.Keeps != 0 {
+	if u.ByClock {
 		t.Base = Newest(u.Former...).Raw
 	}
 	for i, old := range u.Former {
@@ -198,6 +198,23 @@ func (j *job) giveWay(newest *posting.Record) error {
 		j.moveOn(newest)
 		return nil
 	}
+	return j.holdBelow(newest)
+}
+
+// unlessOvertaken holds a profile that was not read before its admission, if that has shown a version to ask about.
+func (j *job) unlessOvertaken(r report) report {
+	if j.subject.Kind != posting.Profile || j.Sent || j.isDuty() {
+		return r
+	}
+	for _, other := range r.met {
+		if rivals(j.subject, other) && other.Supersedes(j.subject) && j.mayStillCount(other) {
+			return report{err: j.holdBelow(other)}
+		}
+	}
+	return r
+}
+
+func (j *job) holdBelow(newest *posting.Record) error {
 	_, err := j.See([]*posting.Record{newest})
 	err = cmp.Or(err, j.changeCaution(func(c caution) caution { return c.overtakenBy(newest.Version) }))
 	for _, waiting := range j.jobsOf(j.record.Author) {

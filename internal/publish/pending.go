@@ -61,7 +61,7 @@ func (p *Publisher) Pending() ([]api.PendingWrite, error) {
 		case record.Kind == posting.Post && !writes[i].Cancellable:
 			_, writes[i].Cancellable = p.secretOf(record.Author)
 		case record.Kind == posting.Profile:
-			writes[i].Cancellable = writes[i].Cancellable && !p.isBuiltOn(record)
+			writes[i].Cancellable = writes[i].Cancellable && (writes[i].Held != "" || !p.isBuiltOn(record))
 			writes[i].Profile = new(p.foreseen(record, keeps[i]))
 		}
 	}

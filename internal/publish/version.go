@@ -10,12 +10,16 @@ import (
 // A profile's version is the time at which it was made, so that the last change wins on any device. One that
 // an unconfirmed clock gave is put right before it goes out.
 
-// madeBetween returns the earliest and the likeliest time of the network at which a task was accepted.
-func (p *Publisher) madeBetween(t *task) (earliest, likeliest time.Time, known bool) {
+// madeBetween returns the earliest and the latest time of the network that fit what a task has noted.
+func (p *Publisher) madeBetween(t *task) (earliest, latest time.Time, known bool) {
 	if t.Doubt == nil {
 		return time.UnixMicro(t.Accepted), time.UnixMicro(t.Accepted), t.Rank != 0
 	}
-	return p.Clock.When(t.Doubt)
+	earliest, latest, known = p.Clock.When(t.Doubt)
+	if shown := time.UnixMicro(t.Doubt.Wall); known && shown.After(latest) && p.Clock.MayHaveBeenRight(t.Doubt) {
+		latest = shown
+	}
+	return earliest, latest, known
 }
 
 // versionOf returns that of a pending profile, as the network's clock would have given it.
@@ -39,8 +43,8 @@ func (p *Publisher) versionOf(t *task, profile *posting.Record) uint64 {
 
 // isOfDoubtfulAge reports whether the job's profile may be newer than its version says, and so than another device's.
 func (j *job) isOfDoubtfulAge() bool {
-	earliest, likeliest, _ := j.madeBetween(&j.task)
-	return likeliest.Sub(earliest) > posting.ClockSlack && j.Shared(j.record.Author)
+	earliest, latest, _ := j.madeBetween(&j.task)
+	return latest.Sub(earliest) > posting.ClockSlack && j.Shared(j.record.Author)
 }
 
 // mayStillCount reports whether only the member can tell if a version that is above the job's replaces it.
@@ -48,13 +52,13 @@ func (j *job) mayStillCount(newest *posting.Record) bool {
 	if newest.IsRemoval() && j.Keeps&username != 0 {
 		return false
 	}
-	_, likeliest, _ := j.madeBetween(&j.task)
-	return j.isOfDoubtfulAge() && newest.Version <= uint64(likeliest.UnixMilli()) || j.passedOver(newest) != 0
+	_, latest, _ := j.madeBetween(&j.task)
+	return j.isOfDoubtfulAge() && newest.Version <= uint64(latest.UnixMilli()) || j.passedOver(newest) != 0
 }
 
-// passedOver returns the fields that the job's edit changes, and that a later version has as they were before.
+// passedOver returns the fields that the job's profile changes, and that a later version has as they were before.
 func (j *job) passedOver(later *posting.Record) Fields {
-	if j.Keeps == 0 || later.IsRemoval() {
+	if j.Keeps == 0 && j.Rank == 0 || later.IsRemoval() {
 		return 0
 	}
 	base, _ := posting.Parse(j.Base) // nil if there was none

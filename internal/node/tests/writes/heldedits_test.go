@@ -125,3 +125,60 @@ func TestKnownBugOfTwoEditsAtTheSameMomentOneIsLost(t *testing.T) {
 		})
 	})
 }
+
+func TestARemovalIsHeldIfALaterEditOvertakesIt(t *testing.T) {
+	withProfile(t, func(w *World, phone, laptop *Peer, key string) {
+		Offline(phone, true)
+		Must(phone.RemoveProfile(w.Ctx, ""))
+		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("wades")}))
+		Offline(phone, false)
+		Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID))
+		w.ExpectProfile(key, "")
+	})
+}
+
+func TestAHeldEditCanBeCancelled(t *testing.T) {
+	withProfile(t, func(w *World, phone, laptop *Peer, key string) {
+		Offline(phone, true)
+		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("wades")}))
+		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Username: new("stork")}))
+		Offline(phone, false)
+		held := w.ExpectHeld(phone, api.ByProfile)[0]
+		if _, err := phone.Cancel(w.Ctx, held.ID); err != nil || !held.Cancellable {
+			w.T.Fatalf("cancellable is %v: %v", held.Cancellable, err)
+		}
+		w.ExpectProfile(key, "stork///")
+	})
+}
+
+func TestAClockThatGoesWrongLaterDropsNoChange(t *testing.T) {
+	withProfile(t, func(w *World, phone, laptop *Peer, _ string) {
+		w.RestartOffline(phone, 0)
+		time.Sleep(time.Minute)
+		Must(laptop.SetProfile(w.Ctx, api.ProfileDraft{Username: "stork"}))
+		time.Sleep(Due)
+		Must(phone.RemoveProfile(w.Ctx, ""))
+		w.RestartOffline(phone, 30*time.Second)
+		Offline(phone, false)
+		w.ExpectHeld(phone, api.ByProfile)
+	})
+}
+
+// The phone's readings are those of a right clock, and of a removal that came first.
+func TestKnownBugAChangeByASlowClockThatIsPutRightLosesToAnEarlierOne(t *testing.T) {
+	withProfile(t, func(w *World, phone, laptop *Peer, key string) {
+		w.RestartOffline(phone, -30*time.Second)
+		time.Sleep(time.Minute)
+		Must(laptop.SetProfile(w.Ctx, api.ProfileDraft{Username: "stork"}))
+		Must(phone.RemoveProfile(w.Ctx, ""))
+		w.RestartOffline(phone, 0)
+		Offline(phone, false)
+		time.Sleep(time.Minute)
+		knownbug.Always(w.T, func() error {
+			if len(Must(w.Peers[1].Profile(w.Ctx, key)).Results) > 0 && len(w.Listed(phone)) == 0 {
+				return errors.New("the removal is neither made nor held")
+			}
+			return nil
+		})
+	})
+}

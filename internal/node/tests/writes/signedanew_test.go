@@ -1,10 +1,12 @@
 package writes_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -51,5 +53,46 @@ func TestAThreadStaysWholeWhenItsPostsAreSignedAnew(t *testing.T) {
 		if found := w.FindAll(phone, "late root:"+root, api.MaxLimit); len(found) != 3 {
 			t.Errorf("on the phone the first id finds %d replies", len(found))
 		}
+	})
+}
+
+// The removal erases the note that links the two ids, and not the request's.
+func TestKnownBugARepeatMissesAPostThatWasSignedAnewBeforeItsIdentityWasRemoved(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		phone, draft := w.Phone(), api.Draft{Text: "ferry", RequestID: "one"}
+		w.RestartOffline(phone, 5*time.Second)
+		w.Pend(phone, draft)
+		Offline(phone, false)
+		w.Drain(phone)
+		time.Sleep(Due)
+		secret := Must(phone.Secret(w.Ctx, ""))
+		Must(0, phone.RemoveIdentity(w.Ctx, api.DefaultIdentity))
+		Must(phone.CreateIdentity(w.Ctx, api.DefaultIdentity, secret))
+		knownbug.Always(t, func() error {
+			if state := Must(phone.Publish(w.Ctx, draft)).State; state != api.Saved {
+				return fmt.Errorf("the repeat says %s", state)
+			}
+			return nil
+		})
+	})
+}
+
+// No replica takes a delete that is dated ahead, and only the phone knows the post's new id.
+func TestKnownBugADeleteElsewhereOfAFirstIDWaitsForItsDate(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		Offline(laptop, true)
+		w.RestartOffline(phone, time.Hour)
+		Must(laptop.Delete(w.Ctx, w.Pend(phone, api.Draft{Text: "regret"}).ID, ""))
+		Offline(phone, false)
+		Offline(laptop, false)
+		time.Sleep(2 * time.Minute)
+		knownbug.Always(t, func() error {
+			if shown := w.FindAll(w.Peers[1], "regret", 1); len(shown) > 0 {
+				return fmt.Errorf("%s still shows", shown[0])
+			}
+			return nil
+		})
 	})
 }
