@@ -137,11 +137,19 @@ func (m *member) expectLastChange() {
 		m.ExpectProfile(m.key, *last.Username+"///")
 	default:
 		for _, shown := range Must(m.Peers[1].Profile(m.Ctx, m.key)).Results {
-			if shown.Bio != *last.Bio {
+			if shown.Bio != *last.Bio && !m.mayHaveLookedRemoved() {
 				m.T.Fatalf("the bio is %q, want %q", shown.Bio, *last.Bio)
 			}
 		}
 	}
+}
+
+// mayHaveLookedRemoved reports whether each profile since the last removal was pending. An edit is dropped meanwhile.
+func (m *member) mayHaveLookedRemoved() (removed bool) {
+	for _, change := range m.changes {
+		removed = change.Remove || removed && (change.Username == nil || change.pendingID != "")
+	}
+	return removed
 }
 
 func (m *member) expectPosts() {
