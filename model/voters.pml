@@ -23,6 +23,7 @@
 #define VOTES_AS_CAST    12
 #define LIARS_LIST_TOO   13
 #define OWE_IN_PERSON    14
+#define OWE_THE_OUTVOTED 15
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -44,6 +45,9 @@
 #ifndef PASSES_OVER
 #define PASSES_OVER 0 /* whether a peer may keep its copy, and have the replica's word close its sets */
 #endif
+#ifndef OUTVOTES
+#define OUTVOTES 0 /* whether any majority may close a set, whose voters are then owed */
+#endif
 #ifndef CAUGHT
 #define CAUGHT 0   /* a mask of the peers that have been caught lying. They vote, and nothing is copied from them */
 #endif
@@ -59,7 +63,7 @@
 typedef Peer {
 	unsigned named : 2;
 	unsigned open : 3; /* with named */
-	unsigned owed : 3;
+	unsigned owed : 6; /* the sets' replicas, and then their voters */
 	bit rooted;
 	bit informed;
 	bit steady;
@@ -75,7 +79,7 @@ byte past[PEERS * SETS];
 byte changes, heard;
 bit saved, restarted, founded;
 
-hidden byte i, x, lists, wanted, debts, present, firm, unclosed, anyRooted, anyHolds;
+hidden byte i, x, lists, wanted, debts, present, firm, unclosed, outvoted, infirm, anyRooted, anyHolds;
 
 #define me peer[_pid]
 
@@ -122,16 +126,28 @@ inline gather() {
 }
 
 inline countVotes() {
-	unclosed = 0;
+	unclosed = 0; outvoted = 0; infirm = 0;
 	for (x : 0 .. SETS - 1) {
 		present = 0; firm = 0;
 		for (i : 0 .. PEERS - 1) {
 			present = present | (has(voters(x), i) && witnesses(i, x) -> one(i) : 0);
 			firm = firm | (peer[i].steady || !rule(SPARE_VOTE) -> one(i) : 0)
 		}
+		infirm = infirm | (two(present & firm) || present == voters(x) -> 0 : one(x));
 		if
-		:: !has(lists, x) || two(present & firm) || present == voters(x)
+		:: !has(lists & infirm, x)
+		:: has(lists & infirm, x) && OUTVOTES && two(heard & voters(x)) -> outvoted = outvoted | one(x)
 		:: else -> unclosed = unclosed | (x == me.named -> rule(VOTERS_RENEW) : rule(VOTERS_CLOSE))
+		fi
+	}
+}
+
+inline oweVoters() {
+	for (x : 0 .. SETS - 1) {
+		if
+		:: has(outvoted, x) && rule(OWE_THE_OUTVOTED) || has(debts, SETS + x) && has(infirm, x) ->
+			me.owed = me.owed | one(SETS + x)
+		:: else
 		fi
 	}
 }
@@ -144,6 +160,7 @@ inline renew() {
 		for (x : 0 .. SETS - 1) {
 			me.owed = me.owed | (has(wanted, x) && !paid(x) && rule(OWE_THE_UNCOPIED) -> one(x) : 0)
 		}
+		oweVoters();
 		me.open = one(me.named); me.rooted = 1; me.informed = 0; me.leased = 1;
 		me.steady = me.steady | me.owed == 0;
 		me.holds = me.holds | anyHolds;

@@ -30,6 +30,8 @@ type demand struct {
 	mayOwe func(replicas Set) bool
 	// incurs says that those may be new debts.
 	incurs bool
+	// lenient says that a set need only be outvoted, if its voters may be owed.
+	lenient bool
 }
 
 // newestQuorum returns a quorum from the shortest prefix of reports that holds one, in their order.
@@ -49,7 +51,10 @@ func (d *demand) newestQuorum(reports []Report) []Report {
 // Dropping those whose needs are not met means that a liar who lists dead sets only excludes itself.
 func (d *demand) quorum(group []Report) []Report {
 	anchors := func(r Report) bool { return !r.VoteOnly && r.anchors(d.in) }
-	unclosed := func(s Set) bool { return d.in != sinceReforming && !closes(group, s, d.named) }
+	unclosed := func(s Set) bool {
+		excused := d.in == sinceReforming || d.lenient && d.mayOwe(s) && outvotes(group, s, d.named)
+		return !excused && !closes(group, s, d.named)
+	}
 	needed := func(s Set) bool { return d.in != voted || !d.mayOwe(s) }
 	needy := func(r Report) bool {
 		return slices.ContainsFunc(r.Open, unclosed) || slices.ContainsFunc(r.Forced, unclosed) ||
@@ -85,11 +90,19 @@ func (d *demand) uncopied(h *History, group []Report) (sets []Set) {
 		}
 	}
 	for _, owed := range h.Owed {
-		if d.in != sinceReforming && !holdsWrites(group, owed, d.named, whole) {
+		if d.in != sinceReforming && !pays(group, owed, d.named) {
 			sets = append(sets, owed)
 		}
 	}
 	return sets
+}
+
+// pays reports whether a group makes good a debt.
+func pays(group []Report, owed, named Set) bool {
+	if owed.isVoters() {
+		return closesBy(provenVotes, group, owed, named)
+	}
+	return holdsWrites(group, owed, named, whole)
 }
 
 // debts returns what a peer that renews through a quorum comes to owe.
@@ -102,6 +115,9 @@ func (d *demand) debts(group []Report) (owed []Set) {
 	}
 	for i := range group {
 		owed = union(owed, d.uncopied(&group[i].History, group)...)
+	}
+	if d.lenient {
+		owed = union(owed, outvoted(group, d.named)...)
 	}
 	return owed
 }
@@ -131,7 +147,7 @@ func (h *History) dateDebts(own History, named Set, group []Report, wall time.Ti
 	open := append(replicasOf(own.Open), named.Replicas())
 	h.DoubtUntil = own.DoubtUntil
 	for _, r := range group {
-		open, h.DoubtUntil = append(open, replicasOf(r.Open)...), max(h.DoubtUntil, r.DoubtUntil)
+		open, h.DoubtUntil = slices.Concat(open, r.Open, replicasOf(r.Open)), max(h.DoubtUntil, r.DoubtUntil)
 	}
 	isNew := func(s Set) bool {
 		return covers(h.Owed, s) && !covers(own.Owed, s) && debtors(s, named, group) < ring.Quorum
@@ -202,7 +218,18 @@ func (v votes) carry(s Set, spare int) bool {
 
 // closes reports whether the group has most of a set's voters, so that no other can. Restarted voters
 // count only with one vote to spare, since a disk that has gone back has forgotten how it voted.
-func closes(group []Report, s, named Set) bool {
+func closes(group []Report, s, named Set) bool { return closesBy(firmVotes, group, s, named) }
+
+// standard is whose votes need none to spare.
+type standard uint8
+
+const (
+	anyVotes    standard = iota // all but those of disks that are known to be copies, or to have gone back
+	firmVotes                   // those of witnesses that have caught up, or owe what they may have forgotten
+	provenVotes                 // those of witnesses that have caught up
+)
+
+func closesBy(by standard, group []Report, s, named Set) bool {
 	if s.IsPool() {
 		return false
 	}
@@ -216,8 +243,8 @@ func closes(group []Report, s, named Set) bool {
 			if len(s) >= ring.Replicas {
 				liars = liars.with(rank)
 			}
-		case !r.witnesses(s, named, Set.Same):
-		case r.Proven || r.Active && !r.Reformed():
+		case by != anyVotes && !r.witnesses(s, named, Set.Same):
+		case r.Proven || by != provenVotes && r.Active && !r.Reformed():
 			steady = steady.with(rank)
 		default:
 			restarted = append(restarted, *r)
@@ -230,7 +257,7 @@ func closes(group []Report, s, named Set) bool {
 	case len(s) <= ring.Replicas:
 		return holdsWrites(group, s, named, whole)
 	default:
-		return carryWithRestarted(group, s, steady, restarted, 1+btoi(liars != 0))
+		return carryWithRestarted(group, s, steady, restarted, btoi(by != anyVotes)+btoi(liars != 0))
 	}
 }
 
@@ -238,12 +265,16 @@ func closes(group []Report, s, named Set) bool {
 func carryWithRestarted(group []Report, s Set, v votes, restarted []Report, spare int) bool {
 	copies := 0
 	for _, r := range restarted {
-		objects := func(fellow Report) bool {
-			return s.Has(fellow.From) && slices.ContainsFunc(fellow.Memory.Fellows, r.wentBack)
-		}
-		if !r.NoMemory && !slices.ContainsFunc(group, objects) {
+		if !r.mayHaveGoneBack(group, s) {
 			v, copies = v.with(s.Rank(r.From)), copies+btoi(r.copied())
 		}
 	}
 	return v.carry(s, max(spare, copies))
+}
+
+// mayHaveGoneBack reports whether a set's voters know of more than a restarted peer's disk has shown.
+func (r *Report) mayHaveGoneBack(group []Report, s Set) bool {
+	return r.NoMemory || slices.ContainsFunc(group, func(fellow Report) bool {
+		return s.Has(fellow.From) && slices.ContainsFunc(fellow.Memory.Fellows, r.wentBack)
+	})
 }

@@ -62,6 +62,8 @@ type Self struct {
 	Wall time.Time
 	// Doubled says that another process may have acknowledged writes with its key.
 	Doubled bool
+	// Ousted says that it is Whole, and that the members whom its sets have lost no longer are on its voters' word.
+	Ousted bool
 }
 
 // Renew advances the state as far as the reports allow, and says whether they sufficed. stuck is how
@@ -72,7 +74,7 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 	}
 	usable := s.usable(self, reports, now)
 	voters, outrun := s.withLeave(self.ID, usable), false
-	for _, d := range s.demands(usable, stuck) {
+	for _, d := range s.demands(self, usable, stuck) {
 		if d.incurs && outrun {
 			break // others do without its old sets, so it waits to join them
 		}
@@ -115,7 +117,7 @@ func (s *State) counts(r Report, now time.Duration) bool {
 }
 
 // demands returns what the peer would settle for with the voters' leave, the best first.
-func (s *State) demands(reports []Report, stuck time.Duration) []demand {
+func (s *State) demands(self Self, reports []Report, stuck time.Duration) []demand {
 	var heldTo time.Duration
 	if s.Rooted && !s.Reformed() {
 		heldTo = s.AsOf
@@ -136,6 +138,11 @@ func (s *State) demands(reports []Report, stuck time.Duration) []demand {
 	}
 	for _, mayOwe := range s.newDebts(reports, stuck) {
 		demands = append(demands, demand{named: s.Named, in: voted, heldTo: heldTo, mayOwe: mayOwe, incurs: true})
+	}
+	if s.MayLackSets() && self.Ousted {
+		demands = append(demands, demand{
+			named: s.Named, in: voted, heldTo: heldTo, mayOwe: s.realPeers(reports), incurs: true, lenient: true,
+		})
 	}
 	return demands
 }

@@ -216,7 +216,7 @@ func (s State) conclude(roll Roll, progress Progress, wall time.Time) (State, Pr
 // MaySaveUnseen reports whether a peer can have saved writes since it answered, which no lease of ours has brought.
 // Its answer then runs out as a report does. With the voters' leave, only the sets that are owed have such writes.
 func (h *History) MaySaveUnseen(id peerid.ID) bool {
-	return h.Reformed() || slices.ContainsFunc(h.Owed, func(owed Set) bool { return owed.Has(id) })
+	return h.MayLackSets() || slices.ContainsFunc(h.Owed, func(owed Set) bool { return owed.Has(id) })
 }
 
 // tally is who has answered a roll call, and who has not, by their tags.
@@ -247,7 +247,12 @@ func (t *tally) miss(m standing.Member) {
 
 // countNamed adds the members of owed sets to the unheard, and those whom two answers name, or a lone one.
 func (s *State) countNamed(t *tally, lone bool) {
-	for _, p := range append(slices.Concat(s.Owed...), t.roll.strangers(t.present, t.walked, lone)...) {
+	// Voters that are gone for good stand in for the vote to spare, as they would for a mere restart in distrusted.
+	voters := slices.DeleteFunc(slices.Concat(s.Owed...), func(p peerid.Peer) bool {
+		return s.listsEverySet() && t.roll.isRetired(Tag(p.ID))
+	})
+	owed := append(slices.Concat(replicasOf(s.Owed)...), voters...)
+	for _, p := range append(owed, t.roll.strangers(t.present, t.walked, lone)...) {
 		if !t.counted(Tag(p.ID)) {
 			t.miss(standing.Member{Peer: p, Pos: t.roll.Place(p)})
 		}

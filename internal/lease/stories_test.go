@@ -3,6 +3,7 @@ package lease
 import (
 	"flag"
 	"fmt"
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -43,6 +44,8 @@ type story struct {
 	// twist changes a report on its way, for a liar or a broken rule. entrust is State.Entrust, or a broken one.
 	twist   func(from int, r *Report)
 	entrust func(State, []Report) (State, bool)
+	// reforms lets stuck sets re-form, which then save nothing, as in a large network. healed says that all are Whole.
+	reforms, healed bool
 
 	// savedAt has an element for each write, which is 0 unless it was saved. The last is under way.
 	savedAt    []time.Duration
@@ -169,7 +172,11 @@ func (s *story) renew(i int, stuck time.Duration) {
 		}
 		return
 	}
-	state, ok := p.Renew(Self{ID: idOf(i), Wall: noon}, reports, s.now, stuck)
+	self := Self{ID: idOf(i), Wall: noon, Ousted: s.healed}
+	state, ok := p.Renew(self, reports, s.now, stuck)
+	if !ok && s.reforms && s.now-max(p.AsOf, p.Since) >= Patience {
+		state, ok = p.Reform(self, reports, noon, s.now-max(p.AsOf, p.Since))
+	}
 	if !ok {
 		return
 	}
@@ -194,6 +201,9 @@ func (s *story) offerWrite(side int) {
 		if s.savedAt[w] != 0 || s.side[i] != side || s.rng.IntN(6) > 0 || !replicas.Has(idOf(i)) || !p.Writable(s.now) {
 			continue
 		}
+		if p.Reformed() {
+			continue
+		}
 		name := replicas.Name()
 		if s.acks[name] == nil {
 			s.acks[name] = map[int]bool{}
@@ -214,12 +224,17 @@ func (s *story) tell(fault func(i int)) {
 	}
 }
 
-// recovers heals the cut, and reports whether all replicas then come to save writes and to answer unflagged.
-func (s *story) recovers() bool {
+func (s *story) heal() {
 	view := s.viewOf(func(int) bool { return true })
 	for i := range s.peers {
 		s.side[i], s.views[i] = 0, view
 	}
+	s.healed = true
+}
+
+// recovers heals the cut, and reports whether all replicas then come to save writes and to answer unflagged.
+func (s *story) recovers() bool {
+	s.heal()
 	s.run(2*time.Minute, Grace, nil)
 	return !slices.ContainsFunc(s.peers[:ring.Replicas], func(p voter) bool {
 		return s.now-p.AsOf > time.Minute || !p.Settled() || p.Partial()
@@ -279,6 +294,30 @@ func TestAVoterThatInventsSetsLeavesNoDoubt(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// At the heal, voters restart, and the stand-ins that are pushed out forget the range.
+func TestAReformedSetSavesAgainOnceItsVotersAnswer(t *testing.T) {
+	t.Parallel()
+	for seed := range *stories {
+		s := newStory(seed)
+		s.reforms = true
+		s.tell(nil)
+		s.heal()
+		anchored := slices.ContainsFunc(s.peers[:ring.Voters], func(p voter) bool { return p.Rooted })
+		for i := range s.peers {
+			p := &s.peers[i]
+			if s.heard[i] = [storyPeers]heardVoter{}; i >= ring.Voters && anchored {
+				p.State, p.bare = State{Named: s.views[i], Since: math.MaxInt64 / 2}, true
+			} else if s.rng.IntN(3) == 0 {
+				p.State = p.Restarted(s.now + roundTime)
+			}
+		}
+		s.run(time.Minute, Grace, nil)
+		if last := slices.Max(s.savedAt); s.now-last > 2*roundTime || s.lacked != "" {
+			t.Errorf("seed %d: the last write was saved %v ago; %s", seed, s.now-last, s.lacked)
+		}
+	}
 }
 
 func TestTheStoriesCatchEachBrokenRule(t *testing.T) {

@@ -35,6 +35,7 @@ func (l *leasing) renew(t *table, level standing.Level, now time.Duration) (next
 			s.State = s.Age(wall)
 		}
 		for _, s := range l.cutToReports(s) {
+			l.renewer.Ousted = s.MayLackSets() && l.Overlay.Ousted(l.arcOfSets(&s))
 			l.renewStretch(&s, now, wall)
 			next.stretches = append(next.stretches, s)
 		}
@@ -42,6 +43,15 @@ func (l *leasing) renew(t *table, level standing.Level, now time.Duration) (next
 	l.requested = nil
 	next.coalesce()
 	return next
+}
+
+// arcOfSets reaches from a stretch to the last member of any set that it has yet to finish with.
+func (l *leasing) arcOfSets(s *stretch) ring.Arc {
+	var reach ring.Position
+	for _, member := range slices.Concat(slices.Concat(s.Open, s.Owed, s.Forced, []lease.Set{s.Named})...) {
+		reach = max(reach, l.Rules.Position(member)-s.Lo)
+	}
+	return ring.Arc{From: s.Lo - 1, To: s.Lo + reach}
 }
 
 // entrust lets a voter outside the window leave its past to the replicas. It keeps no copy from then on.
@@ -79,8 +89,10 @@ func (l *leasing) cutToReports(s stretch) []stretch {
 	var ends []ring.Position
 	for _, p := range l.partners {
 		for _, reported := range p.stretches {
-			if reported.Named == s.name && s.Lo <= reported.Span.Hi && reported.Span.Hi < s.Hi && len(ends) < window {
-				ends = append(ends, reported.Span.Hi)
+			for _, end := range [...]ring.Position{reported.Span.Lo - 1, reported.Span.Hi} {
+				if reported.Named == s.name && s.Lo <= end && end < s.Hi && len(ends) < window && !slices.Contains(ends, end) {
+					ends = append(ends, end)
+				}
 			}
 		}
 	}
@@ -89,7 +101,7 @@ func (l *leasing) cutToReports(s stretch) []stretch {
 	}
 	slices.Sort(ends)
 	var pieces []stretch
-	for _, end := range append(slices.Compact(ends), s.Hi) {
+	for _, end := range append(ends, s.Hi) {
 		piece := s
 		piece.Hi, s.Lo = end, end+1
 		pieces = append(pieces, piece)
@@ -205,6 +217,10 @@ func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
 				liars = append(liars, lease.VoteOfLiar(id, p.asked, reported.History))
 			}
 		case !ok:
+			if s.MayLackSets() && !s.Named.Has(id) && p.hasNoHistoryOf(s.span) {
+				vote := p.report(lease.History{}, true)
+				h.all, h.copied = append(h.all, vote), append(h.copied, vote)
+			}
 		case reported.Named == s.name:
 			l.hear(&h, p, &reported, s.span)
 		case p.member && s.isReplica(id):
@@ -222,13 +238,8 @@ func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
 
 // hear sorts the report of a partner that names our set.
 func (l *leasing) hear(h *hearing, p *partner, reported *wire.Stretch, s span) {
-	report := lease.Report{
-		From: p.peer.ID, Asked: p.asked, History: reported.History,
-		Leased: reported.Leased, VoteOnly: !p.covers(s), NoMemory: p.memory == nil,
-	}
-	if p.memory != nil {
-		report.Memory = *p.memory
-	}
+	report := p.report(reported.History, !p.covers(s))
+	report.Leased = reported.Leased
 	h.named = append(h.named, report)
 	uncopied, withheld := l.repair.uncopied(p.source, s)
 	switch offers := l.handovers.offers.StageOf(report.From, s); {

@@ -341,7 +341,7 @@ func (r *Replica) needsMemories() bool {
 	}
 	// A stretch that is stuck asks ahead, so that it can renew as soon as its last member returns.
 	return slices.ContainsFunc(t.stretches, func(s stretch) bool {
-		return inNeed(&s, now) && (restarts || s.longStuck()) || s.Partial() && restarts
+		return inNeed(&s, now) && (restarts || s.longStuck()) || s.Partial() && restarts || s.MayLackSets()
 	})
 }
 
