@@ -138,6 +138,8 @@ func (s State) Jumped(after, by time.Duration) State {
 	return s
 }
 
+func (h *History) sets() []Set { return slices.Concat(h.Open, h.Owed, h.Forced) }
+
 // lists reports whether a set with the same replicas is open or owed.
 func (h *History) lists(s Set) bool {
 	return slices.ContainsFunc(h.Open, s.sameReplicas) || covers(h.Owed, s.Replicas())

@@ -44,25 +44,3 @@ func outvoted(group []Report, named Set) (sets []Set) {
 	}
 	return slices.DeleteFunc(sets, func(s Set) bool { return closes(group, s, named) })
 }
-
-// realPeers returns whether a set has only peers that no one liar can have invented: they are in the peer's own
-// sets, or have reported, or are listed by two members of those sets.
-func (s *State) realPeers(reports []Report) func(Set) bool {
-	own := slices.Concat(slices.Concat(s.Forced, s.Owed, s.Open, []Set{s.Named})...)
-	known, listedBy := map[peerid.ID]bool{}, map[peerid.ID]peerid.ID{}
-	for _, p := range own {
-		known[p.ID] = true
-	}
-	for _, r := range reports {
-		if known[r.From] = true; !own.Has(r.From) {
-			continue
-		}
-		for _, p := range slices.Concat(slices.Concat(r.Open, r.Owed, r.Forced)...) {
-			other, listed := listedBy[p.ID]
-			known[p.ID], listedBy[p.ID] = known[p.ID] || listed && other != r.From, r.From
-		}
-	}
-	return func(set Set) bool {
-		return !slices.ContainsFunc(set, func(p peerid.Peer) bool { return !known[p.ID] })
-	}
-}

@@ -145,9 +145,14 @@ func (d *demand) outcome(own History, self Self, group []Report) History {
 // its day. But a liar can call any set long owed. One that is still open somewhere is a new debt, unless three owe it.
 func (h *History) dateDebts(own History, named Set, group []Report, wall time.Time) {
 	open := append(replicasOf(own.Open), named.Replicas())
-	h.DoubtUntil = own.DoubtUntil
+	latest, secondLatest := own.DoubtUntil, own.DoubtUntil
 	for _, r := range group {
-		open, h.DoubtUntil = slices.Concat(open, r.Open, replicasOf(r.Open)), max(h.DoubtUntil, r.DoubtUntil)
+		open = slices.Concat(open, r.Open, replicasOf(r.Open))
+		latest, secondLatest = max(latest, r.DoubtUntil), max(secondLatest, min(latest, r.DoubtUntil))
+	}
+	h.DoubtUntil = latest
+	if own.DoubtUntil != 0 && !slices.ContainsFunc(h.Owed, func(s Set) bool { return !covers(own.Owed, s) }) {
+		h.DoubtUntil = secondLatest // one liar could date the same debts anew in every report, and so shut a gate for good
 	}
 	isNew := func(s Set) bool {
 		return covers(h.Owed, s) && !covers(own.Owed, s) && debtors(s, named, group) < ring.Quorum

@@ -9,7 +9,7 @@ import (
 // It needs reports from most of the named replicas.
 func (s State) Reform(self Self, reports []Report, wall time.Time, stuck time.Duration) (State, bool) {
 	replicas, own := s.Named.Replicas(), Report{From: self.ID, History: s.History, Memory: self.Memory}
-	group := slices.DeleteFunc(seconded(s.Named, append([]Report{own}, reports...), stuck), func(r Report) bool {
+	group := slices.DeleteFunc(s.seconded(append([]Report{own}, reports...), stuck), func(r Report) bool {
 		return r.From != self.ID && (!replicas.Has(r.From) || r.Asked < s.Since)
 	})
 	if len(group)-btoi(!replicas.Has(self.ID)) < replicas.Majority() {
@@ -32,7 +32,7 @@ func (s State) Reform(self Self, reports []Report, wall time.Time, stuck time.Du
 // renewReformed renews among the replicas of a re-formed set, who need no other voters.
 func (s State) renewReformed(self Self, usable []Report, stuck time.Duration) (State, bool) {
 	d := demand{named: s.Named, in: sinceReforming}
-	greatest := d.quorum(seconded(s.Named, usable, stuck))
+	greatest := d.quorum(s.seconded(usable, stuck))
 	group := d.newestQuorum(greatest)
 	if !s.mayJoin(self.ID, group) {
 		return s, false
@@ -71,28 +71,4 @@ func replicasOf(sets []Set) (replicas []Set) {
 		replicas = append(replicas, s.Replicas())
 	}
 	return replicas
-}
-
-// seconded leaves out those that list a set which no other does, for as long as the rest may do. Whoever
-// takes on an invented set is in doubt for a day. The first report is the peer's own.
-func seconded(named Set, reports []Report, stuck time.Duration) []Report {
-	reports = slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return r.VoteOnly })
-	if stuck >= Suspicion {
-		return reports
-	}
-	kept := reports[:1:1]
-	for _, r := range reports[1:] {
-		alone := func(s Set) bool {
-			return !s.sameReplicas(named) && !slices.ContainsFunc(reports, func(other Report) bool {
-				return other.From != r.From && (covers(other.Open, s) || covers(other.Forced, s) || other.lists(s))
-			})
-		}
-		if !slices.ContainsFunc(slices.Concat(r.Open, r.Owed, r.Forced), alone) {
-			kept = append(kept, r)
-		}
-	}
-	if len(reports)-len(kept) >= named.Replicas().Majority() {
-		return reports // too many to be liars
-	}
-	return kept
 }

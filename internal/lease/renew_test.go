@@ -194,8 +194,39 @@ func TestASetThatOnePeerListsIsOwedOnlyIfNothingElseWillDo(t *testing.T) {
 		t.Errorf("with two fellows: renewed %v, to %+v", ok, s)
 	}
 	for waited, want := range map[time.Duration]bool{Suspicion - 1: false, Suspicion: true} {
-		if s, ok := reformed.Renew(self, slices.Concat(liar, reports(reformed.History, 3)), now, waited); ok != want || holds(s.Owed, invented) != want {
+		if s, ok := reformed.Renew(self, slices.Concat(liar, reports(reformed.History, 3)), now, waited); ok != want || holds(s.Owed, invented) {
 			t.Errorf("with one fellow, after %v: renewed %v, to %+v", waited, ok, s)
+		}
+	}
+
+	newcomer := State{Named: farSet, History: History{Proven: true, Active: true}}
+	s, ok := newcomer.Reform(self, slices.Concat(liar, reports(newcomer.History, 3)), noon, Suspicion)
+	if !ok || !s.Rooted || !holds(s.Owed, invented) {
+		t.Errorf("with no other past: re-formed %v, to %+v", ok, s)
+	}
+}
+
+// The lister may be honest, and the only one here to know what followed that set.
+func TestAPeerWhoseSetsAreNotBelievedClosesNoSet(t *testing.T) {
+	first, named := setOf(0, 1, 2, 3, 4, 20, 21, 22, 23), setOf(span(0, 9)...)
+	stuck := Founded(first).Rename(named, 0)
+	lister := Founded(first).Rename(setOf(20, 21, 22, 23, 4, 30, 31, 32, 33), 0).Rename(named, 0)
+	heard := append(reports(stuck.History, 1, 2, 3), reports(lister.History, 4)...)
+	if s, ok := stuck.Reform(Self{ID: idOf(0)}, heard, noon, Suspicion); !ok || !holds(s.Forced, first) {
+		t.Errorf("re-formed %v, to %v", ok, &s.History)
+	}
+}
+
+func TestADoubtIsDatedAnewOnlyOnTheWordOfTwo(t *testing.T) {
+	owing := inDoubt(setOf(3, 4, 10, 11, 12))
+	later := owing.DoubtUntil + 30
+	for redating, want := range map[int]int64{1: owing.DoubtUntil, 2: later} {
+		fellows := reports(owing.History, 1, 2)
+		for i := range redating {
+			fellows[i].DoubtUntil = later
+		}
+		if s, ok := owing.Renew(Self{ID: idOf(0), Wall: noon}, fellows, now, 0); !ok || s.DoubtUntil != want {
+			t.Errorf("on the word of %d: renewed %t, %d s later", redating, ok, s.DoubtUntil-owing.DoubtUntil)
 		}
 	}
 }
@@ -219,5 +250,16 @@ func TestRenamingLeavesEarlierStatesAlone(t *testing.T) {
 	base.Rename(farSet, now)
 	if !slices.EqualFunc(onward.Open, []Set{oldSet, newSet}, Set.Same) || !slices.EqualFunc(base.Open, []Set{oldSet}, Set.Same) {
 		t.Errorf("open sets became %v and %v", base.Open, onward.Open)
+	}
+}
+
+func TestALiarsSetIsNotOwedBesideHonestSetsThatOnlyOneLists(t *testing.T) {
+	through := func(between Set) State { return Founded(oldSet).Rename(between, 0).Rename(farSet, 0) }
+	honest, invented := setOf(0, 3, 4, 5, 6), setOf(20, 21, 22, 23, 24)
+	heard := slices.Concat(reports(through(honest).History, 3), reports(through(setOf(1, 3, 4, 5, 6)).History, 5),
+		reports(History{Owed: []Set{invented}, Rooted: true}, 6))
+	s, ok := through(newSet).Reform(Self{ID: idOf(4)}, heard, noon, Patience)
+	if !ok || !holds(s.Owed, honest) || holds(s.Owed, invented) {
+		t.Errorf("re-formed %v, to %+v", ok, s)
 	}
 }

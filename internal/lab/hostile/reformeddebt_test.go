@@ -1,12 +1,10 @@
 package hostile
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -58,22 +56,11 @@ func (c napsBesideADebtor) play(w *world) (saved []string) {
 func TestOneVoterCannotFlagARangeForADayAfterNaps(t *testing.T) {
 	for _, c := range []napsBesideADebtor{
 		{8, []int{0, 1, 2}, 0},
+		{8, []int{0, 1, 2, 3}, 0},
 		{4, []int{5, 6, 7, 8}, 0},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			simulate(t, 24, func(w *world) { w.expect(c.play(w)) })
 		})
 	}
-}
-
-func TestKnownBugOneVoterAndFourNapsKeepARangeFlagged(t *testing.T) {
-	knownbug.InOneOf(t, 28, func(t *testing.T) (err error) {
-		simulate(t, 24, func(w *world) {
-			napsBesideADebtor{8, []int{0, 1, 2, 3}, 0}.play(w)
-			if _, partial := w.search(w.reader, word); partial {
-				err = errors.New("the word is flagged three minutes after all have woken")
-			}
-		})
-		return err
-	})
 }

@@ -1,13 +1,9 @@
 package hostile
 
 import (
-	"errors"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -37,33 +33,14 @@ func repeatReports() []trick {
 	})}
 }
 
-func TestKnownBugOneReplicasFalseDebtOutlastsACut(t *testing.T) {
-	knownbug.InOneOf(t, 8, func(t *testing.T) (bug error) {
-		simulate(t, 20, func(w *world) {
-			saved := w.needALiar(wordShard(), oweStrangers())
-			found, partial := w.search(w.reader, word)
-			if !slices.Equal(found, saved) {
-				w.Errorf("found %d posts, not the one that was saved", len(found))
-			}
-			if partial {
-				bug = errors.New("an answer is flagged two minutes after the cut")
-			}
-		})
-		return bug
-	})
+func TestOneReplicasFalseDebtDoesNotOutlastACut(t *testing.T) {
+	simulate(t, 20, func(w *world) { w.expect(w.needALiar(wordShard(), oweStrangers())) })
 }
 
 // The liar dates its doubt anew in every report, and a gate grants nothing in the period in which a doubt begins.
-func TestKnownBugOneReplicaKeepsAGateFromGrantingAfterACut(t *testing.T) {
-	knownbug.InOneOf(t, 8, func(t *testing.T) (bug error) {
-		simulate(t, 20, func(w *world) {
-			w.needALiar(shard.Author(w.writer.author(), shard.Claims), oweStrangers(), repeatReports())
-			post := must(w.writer.Publish(w.ctx, api.Draft{Text: word}))
-			time.Sleep(3 * w.rules.Period)
-			if must(w.writer.Receipt(w.ctx, post.ID)).State == api.Pending {
-				bug = errors.New("a post is pending five minutes after the cut")
-			}
-		})
-		return bug
+func TestOneReplicaCannotKeepAGateFromGrantingAfterACut(t *testing.T) {
+	simulate(t, 20, func(w *world) {
+		w.needALiar(shard.Author(w.writer.author(), shard.Claims), oweStrangers(), repeatReports())
+		w.saveWithin(due)
 	})
 }
