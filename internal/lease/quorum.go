@@ -38,9 +38,10 @@ type demand struct {
 // It prefers one with the first report, which is the peer's own.
 func (d *demand) newestQuorum(reports []Report) []Report {
 	greatest := d.quorum(reports)
+	debts := len(d.debts(greatest))
 	for n := d.named.Replicas().Majority(); n < len(greatest); n++ {
 		group := d.quorum(greatest[:n])
-		if group != nil && group[0].From == greatest[0].From && len(d.debts(group)) <= len(d.debts(greatest)) {
+		if group != nil && group[0].From == greatest[0].From && len(d.debts(group)) <= debts {
 			return group
 		}
 	}
