@@ -34,7 +34,7 @@ func (a *Account) changeProfile(ctx context.Context, change api.ProfileChange) (
 			return publish.Update{}, errLeaving
 		}
 		profile, err := a.composeProfile(author, change, known)
-		return publish.Update{Profile: profile, Keeps: publish.KeptBy(change)}, err
+		return publish.Update{Profile: profile, Keeps: publish.KeptBy(change), ByClock: true}, err
 	})
 }
 
@@ -147,7 +147,7 @@ func (a *Account) submitProfile(
 			late = base != nil && newest.Version != *base && newest.Sum != profile.Sum
 		}
 		if err == nil && late {
-			err = api.Errorf(api.ErrConflict, "the profile has changed since this write was prepared; prepare it again")
+			err = api.ErrOvertaken
 		}
 		return update, err
 	})

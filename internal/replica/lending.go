@@ -93,7 +93,8 @@ func (g *gate) serveLend(
 	admission := request.Body.Admission(g.r.Rules.Rate, len(role.Set))
 	slot := authorsSlot{record.Author, admission.Slot}
 	var signature []byte
-	heard := g.hasLapsedUnused(slot, role) && g.loans.hear(g.r.Rules.Position(from), slot, record.Sum, g.periodOver)
+	place := g.r.Rules.Position(g.r.Overlay.Caller(from))
+	heard := g.hasLapsedUnused(slot, role) && g.loans.hear(place, slot, record.Sum, g.periodOver)
 	if heard && g.needsLoan(ctx, record, request.Body.Lacking, from.ID) && g.loans.take(slot, record.Sum, g.periodOver) {
 		signature = g.sign(admission, record)
 	}
@@ -107,11 +108,10 @@ func (g *gate) hasLapsedUnused(slot authorsSlot, role Role) bool {
 	}
 	claimed := false
 	err := g.r.Store.View(func(tx store.Reader) error {
-		at, first := shard.Author(slot.author, shard.Claims).Home, posting.SlotID(slot.Slot, posting.Sum{})
-		ascend(tx, at, first, posting.LastAt(slot.Period), func(id posting.ID, _ shard.Value) bool {
+		for id := range claimsFrom(tx, slot.author, slot.Slot) {
 			claimed = id.Slot() == slot.Slot
-			return false
-		})
+			break
+		}
 		return nil
 	})
 	return err == nil && !claimed && !g.periodOver(slot.Period) // or its claims may have been dropped

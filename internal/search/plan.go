@@ -29,6 +29,8 @@ type plan struct {
 	// named are the keys that usernames and from:me stand for, and unborne the usernames that nobody has.
 	named   []posting.Key
 	unborne []string
+	// mentioned are the key that to:me stands for, and the former ones under which posts are still shown.
+	mentioned []posting.Key
 }
 
 func parseSearch(query string) (text.Search, error) {
@@ -41,16 +43,24 @@ func parseSearch(query string) (text.Search, error) {
 
 // plan refuses a search for a name that nobody has.
 func (r *Reader) plan(ctx context.Context, search text.Search, me Me) (plan, error) {
-	p, err := r.replan(ctx, search, me, nil)
+	p, err := r.replan(ctx, search, me, plan{}, nil)
 	if err == nil && len(p.unborne) > 0 {
 		err = api.Errorf(api.ErrInvalid, "nobody is called @%s", p.unborne[0])
 	}
 	return p, err
 }
 
-// replan does not. It also finds the deletes of some keys that were named before.
-func (r *Reader) replan(ctx context.Context, search text.Search, me Me, former []posting.Key) (plan, error) {
-	p := plan{sure: true, named: slices.Clone(former)}
+func nobody(posting.Key) bool { return false }
+
+// replan does not. It also finds the deletes of the authors who are shown, and whom a name no longer lets in:
+// some that were named before, and any that it now excludes.
+func (r *Reader) replan(
+	ctx context.Context, search text.Search, me Me, last plan, shown []*posting.Record,
+) (plan, error) {
+	unshown := func(key posting.Key) bool {
+		return !slices.ContainsFunc(shown, func(post *posting.Record) bool { return post.Author == key })
+	}
+	p := plan{sure: true, named: without(last.named, unshown)}
 	bearers, err := r.bearersOf(ctx, search, &p)
 	if err != nil {
 		return p, err
@@ -62,7 +72,12 @@ func (r *Reader) replan(ctx context.Context, search text.Search, me Me, former [
 			if err != nil {
 				return p, err
 			}
-			a.Query = a.For(key)
+			parts = append(parts, r.formerMentions(&p, a.Query, key, last.mentioned, shown)...)
+			var possible bool
+			if a.Query, possible = queryFor(a.Query, key); !possible {
+				parts = append(parts, unasked(a.Query, true))
+				continue
+			}
 		}
 		except, err := keysOf(a.Except, bearers, me)
 		if err != nil {
@@ -72,6 +87,8 @@ func (r *Reader) replan(ctx context.Context, search text.Search, me Me, former [
 		switch {
 		case err != nil:
 			return p, err
+		case slices.ContainsFunc(a.Except.Names, func(name string) bool { _, known := bearers[name]; return !known }):
+			parts = append(parts, unasked(a.Query, false)) // any author may bear it
 		case !a.HasAuthors():
 			parts = append(parts, r.anyoneBut(a.Query, except, me))
 		case len(authors) > 0:
@@ -81,8 +98,12 @@ func (r *Reader) replan(ctx context.Context, search text.Search, me Me, former [
 		}
 		if hasNames(a) {
 			p.named = append(p.named, without(authors, func(key posting.Key) bool { return slices.Contains(p.named, key) })...)
-			if gone := without(former, func(key posting.Key) bool { return slices.Contains(authors, key) }); len(gone) > 0 {
-				parts = append(parts, onlyDeletes(r.among(a.Query, gone, me.Hides)))
+			gone := without(except, unshown)
+			if a.HasAuthors() {
+				gone = without(last.named, func(key posting.Key) bool { return unshown(key) || slices.Contains(authors, key) })
+			}
+			if len(gone) > 0 {
+				parts = append(parts, onlyDeletes(r.among(a.Query, gone, nobody)))
 			}
 		}
 	}
@@ -96,6 +117,9 @@ func (r *Reader) anyoneBut(query *text.Query, except []posting.Key, me Me) finde
 	hidden := func(key posting.Key) bool { return slices.Contains(except, key) || me.Hides(key) }
 	return r.oneQuery(shard.MatchQuery(query), query, hidden)
 }
+
+// canChange reports whether an alternative can come to match other posts.
+func canChange(a text.Alternative) bool { return hasNames(a) || a.MentionsMe() }
 
 // hasNames reports whether an alternative's authors can change.
 func hasNames(a text.Alternative) bool {
@@ -133,6 +157,7 @@ func (p plan) run(ctx context.Context, q quest) finding {
 }
 
 // bearersOf returns the keys that have each of a search's usernames. Usernames are not unique, and nothing says which bearer is the real one.
+// A name whose shard is missing has no entry, since its list may lack a bearer or have a former one.
 func (r *Reader) bearersOf(ctx context.Context, search text.Search, p *plan) (map[string][]posting.Key, error) {
 	var names []string
 	for _, a := range search {
@@ -151,16 +176,19 @@ func (r *Reader) bearersOf(ctx context.Context, search text.Search, p *plan) (ma
 
 	bearers := map[string][]posting.Key{}
 	for i, f := range found {
+		p.names, p.sure = append(p.names, f.shards...), p.sure && f.whole()
 		switch {
 		case len(f.results) > api.MaxLimit:
 			return nil, api.Errorf(api.ErrInvalid, "more than %d people are called @%s: find the right one among people, and use from:KEY", api.MaxLimit, names[i])
-		case len(f.results) == 0 && f.whole():
+		case !f.whole():
+			continue
+		case len(f.results) == 0:
 			p.unborne = append(p.unborne, names[i])
 		}
+		bearers[names[i]] = nil
 		for _, profile := range f.results {
 			bearers[names[i]] = append(bearers[names[i]], profile.Author)
 		}
-		p.names, p.sure = append(p.names, f.shards...), p.sure && f.whole()
 	}
 	return bearers, nil
 }
