@@ -2,36 +2,32 @@ package overlay
 
 import "github.com/murmur-search/murmur/internal/peerid"
 
-// rumour is one member's word that a record of this peer's is evicted, on votes that we cannot count.
+// rumour is the word that a record of this peer's is evicted.
 type rumour struct {
 	incarnation uint64
-	from        peerid.ID
+	// from holds the members that have voted for that, or have shown it to us.
+	from map[peerid.ID]bool
 }
 
 // believesOwn reports whether to act on a fact about this peer. An eviction costs it a break, and perhaps its place,
-// so it takes enough votes of members. Our view may be too old to know those, so two members' word will do instead.
+// so it takes as many members as any other. Our view may be too old to know the voters, so those who show it count too.
 // Until then the record stays, since the others would forget the eviction on seeing a new one.
 func (o *Overlay) believesOwn(from peerid.Peer, f Fact) bool {
-	own := o.own.record.Incarnation
-	if !f.Evicted || f.Record.Incarnation != own || o.wasSplit() || hasVoter(f.Votes, o.id) || o.knowsVoters(f.Votes) {
+	own, heard := o.own.record.Incarnation, &o.gossip.rumour
+	if !f.Evicted || f.Record.Incarnation != own || o.wasSplit() || hasVoter(f.Votes, o.id) {
 		return true
 	}
-	if !o.lists(from) {
-		return false
+	if heard.from == nil || heard.incarnation != own {
+		*heard = rumour{own, map[peerid.ID]bool{}}
 	}
-	earlier := o.gossip.rumour
-	o.gossip.rumour = rumour{own, from.ID}
-	return earlier.incarnation == own && earlier.from != from.ID
-}
-
-// knowsVoters is enoughVotes against this peer, with those counted too whom it has evicted in turn.
-func (o *Overlay) knowsVoters(votes []Vote) bool {
-	known := map[peerid.ID]bool{}
-	for _, v := range votes {
-		left := o.table.departed(v.Voter)
+	if o.lists(from) {
+		heard.from[from.ID] = true
+	}
+	for _, v := range f.Votes {
+		left := o.table.departed(v.Voter) // we may have evicted it in turn
 		if o.mayVote(v.Voter, o.self.Pos) || left != nil && o.table.rank(left.pos, o.self.Pos) < voterRanks {
-			known[v.Voter] = true
+			heard.from[v.Voter] = true
 		}
 	}
-	return len(known) >= o.table.votesNeeded(len(o.table.live)-1)
+	return len(heard.from) >= o.table.votesNeeded(len(o.table.live)-1)
 }

@@ -10,18 +10,18 @@ import (
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-func TestAMemberBelievesInItsEvictionOnVotesThatCountOrFromTwoMembers(t *testing.T) {
+func TestAMemberBelievesInItsEvictionOnlyOnTheWordOfThreeMembers(t *testing.T) {
 	const outsider = 10
 	outsiders := []int{outsider, outsider + 1, outsider + 2}
 	for name, c := range map[string]struct {
 		voters, informants []int
 		believed           bool
 	}{
-		"made-up votes from one":      {outsiders, []int{1, 1, 1}, false},
+		"made-up votes from two":      {outsiders, []int{1, 2, 1}, false},
 		"the liar's own vote thrice":  {[]int{1, 1, 1}, []int{1, 1}, false},
 		"the liar and its other keys": {[]int{1, outsider, outsider + 1}, []int{1, outsider}, false},
 		"three members' votes":        {[]int{1, 2, 3}, []int{1}, true},
-		"unknown voters, from two":    {outsiders, []int{1, 2}, true},
+		"unknown voters, from three":  {outsiders, []int{1, 2, 3}, true},
 	} {
 		for state, running := range map[string]time.Duration{"new": time.Second, "steady": troubleMemory + time.Second} {
 			t.Run(name+", "+state, func(t *testing.T) {
