@@ -33,7 +33,10 @@ func behaviours() []behaviour {
 		{"forge", slices.Concat(forgePages(forgeries()...), misplaceRecords(), poisonRepair(forgeries()...), forgeRulings())},
 		{"withhold", slices.Concat(withholdPages(concealments()...), dropWrites(), falseSummaries())},
 		{"resurrect", resurrect()},
-		{"mislead", slices.Concat(lieAboutRoutes(routeLies()...), lieAboutSets(), lieAboutStatus(), voteAgainstLive(), inventHandovers(inventions()...))},
+		{"mislead", slices.Concat(
+			lieAboutRoutes(routeLies()...), lieAboutSets(), lieAboutStatus(), voteAgainstLive(),
+			inventHandovers(inventions()...), inventEvictions(), lieAsReader(),
+		)},
 		{"silent", keepSilent()},
 		{"flood", slices.Concat(flood(floods()...), endlessSummaries(), cheatRate())},
 	}

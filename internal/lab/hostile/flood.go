@@ -80,6 +80,11 @@ func floods() []volley {
 			everything := reconcile.Probe{Prefix: []byte{prefixEnd}, Summary: reconcile.Summary{Count: math.MaxUint32}}
 			_, _ = ask(ctx, a, wire.CompareMethod, v.Peer, reconcile.Request{Probes: slices.Repeat([]reconcile.Probe{everything}, 32)})
 		}},
+		{"visits", func(ctx context.Context, a *agent, v victim) {
+			at, n := v.shard.Position(), a.random()
+			bring := wire.Bring{Span: wire.Span{Lo: at - ring.Position(n%32), Hi: at}, Visit: uint32(n)}
+			_, _ = ask(ctx, a, wire.BringMethod, v.Peer, wire.Request[wire.Bring]{Body: bring})
+		}},
 		{"replays", func(_ context.Context, a *agent, v victim) {
 			if packets := a.tap.recorded(); len(packets) > 0 {
 				p := oneOf(a, packets)

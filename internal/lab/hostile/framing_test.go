@@ -38,14 +38,7 @@ func TestReadersThatLieHaveNobodyBanned(t *testing.T) {
 	for _, members := range []int{6, 7, 9} {
 		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
 			simulate(t, members, func(w *world) {
-				type page = wire.Reply[wire.Page]
-				showNothing := func(call[wire.ReadBack, page]) (page, error) { return page{Serving: true}, nil }
-				condemn := func(c call[wire.Summons, wire.Finding]) (wire.Finding, error) {
-					vote, _ := c.Overlay.Condemn(c.request.Replica)
-					return wire.Finding{Vote: &vote}, nil
-				}
-				readers := w.from(wordShard().Position())[5:]
-				w.corrupt(readers, []trick{on(wire.ReadBackMethod, showNothing), on(wire.TryMethod, condemn)})
+				w.corrupt(w.from(wordShard().Position())[5:], lieAsReader())
 				w.start()
 				for range 12 {
 					w.publish(1)

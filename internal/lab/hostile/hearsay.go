@@ -1,0 +1,40 @@
+package hostile
+
+import (
+	"crypto/ed25519"
+
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// lieAsReader says of every replica that it hides the post, and votes against any that is tried.
+func lieAsReader() []trick {
+	return []trick{
+		on(wire.ReadBackMethod, func(call[wire.ReadBack, wire.Reply[wire.Page]]) (wire.Reply[wire.Page], error) {
+			return wire.Reply[wire.Page]{Serving: true}, nil
+		}),
+		on(wire.TryMethod, func(c call[wire.Summons, wire.Finding]) (wire.Finding, error) {
+			vote, ok := c.Overlay.Condemn(c.request.Replica)
+			if !ok || c.member(c.request.Replica.ID) != nil {
+				return wire.Finding{}, nil
+			}
+			return wire.Finding{Vote: &vote}, nil
+		}),
+	}
+}
+
+// inventEvictions tells whoever merges views with it that a made-up voter has evicted them.
+func inventEvictions() []trick {
+	voter := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	lie := func(c call[overlay.Exchange, overlay.ExchangeReply]) (overlay.ExchangeReply, error) {
+		reply, err := c.honest()
+		for _, own := range c.request.Facts {
+			if c.member(c.from.ID) == nil {
+				own.Votes, own.Evicted = []overlay.Vote{overlay.SignVote(c.signer.Network, voter, own.Record)}, true
+				reply.Facts = append(reply.Facts, own)
+			}
+		}
+		return reply, err
+	}
+	return []trick{on(overlay.ExchangeMethod, lie)}
+}
