@@ -247,7 +247,11 @@ func TestKnownBugAMoveWhileTwoOfFiveAreDownFlagsAnswers(t *testing.T) {
 		})
 		c.Retire(c.Peers[:3], c.Peers[3:])
 		time.Sleep(time.Minute)
-		c.SaveAllOverTheRing()(c.Peers[0])
+		expectWhole := c.SaveAllOverTheRing()
+		// For all that the others know, the original and the retired have saved a post by themselves.
+		c.RunFor(25 * time.Hour)
+		time.Sleep(time.Minute)
+		expectWhole(c.Peers[0])
 	})
 }
 
@@ -348,5 +352,24 @@ func TestKnownBugCopiesOfTwoReplicasHideAPostOfACutsFirstSeconds(t *testing.T) {
 			}
 		})
 		return bug
+	})
+}
+
+func TestWhatOriginalsSavedWithTwoRetiredMembersIsFlaggedAsMissing(t *testing.T) {
+	OverDays(t, 7, 0, func(_ *testing.T, c *Calendar) {
+		time.Sleep(time.Minute)
+		ranked := c.RankedAt("storm")
+		three, restored, dead := ranked[:3], ranked[3:5], ranked[5:]
+		restore := copyFolders(restored...)
+		heal := c.CutOff(three)
+		time.Sleep(time.Minute)
+		posts := []api.Receipt{c.Save(dead[0], api.Draft{Text: "storm"})}
+		c.KillAll(ranked[3:])
+		restore()
+		heal()
+		startAll(c, restored)
+		time.Sleep(time.Minute)
+		c.Retire(ranked[:5], dead)
+		c.NeverWrong(2*time.Minute, three, posts)
 	})
 }
