@@ -175,6 +175,7 @@ paths:
       operationId: search
       summary: One page of matching posts, newest first
       parameters:
+        - {name: patient, in: query, description: Lets the search take over 2 s on a slow link., schema: {type: boolean, default: false}}
         - {name: suggest, in: query, description: Tries near queries if nothing matches., schema: {type: boolean, default: true}}
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/me"

@@ -197,6 +197,8 @@ type Request struct {
 	Unmuted bool
 	// Suggest is for Search alone. If nothing matches, it spends up to eight more searches on Answer.Suggestions.
 	Suggest bool
+	// Patient is for Search alone. It lets that take over 2 s on a link whose round trips leave no time for an answer.
+	Patient bool
 	// Resume is for Watch alone. It carries on a stream that has ended, and is the Since of its last EventCurrent.
 	Resume *time.Time
 }

@@ -35,6 +35,7 @@ func wholePages(
 				continue
 			}
 			failures, request.Limit = failures+1, max(request.Limit/pageShrinks, 1)
+			request.Patient = request.Patient || request.Limit == 1
 			passing := err == nil || errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrStopped)
 			if !passing || failures == tries || !async.Sleep(ctx, time.Until(again)) {
 				yield(nil, cmp.Or(ctx.Err(), err, ifPartial))

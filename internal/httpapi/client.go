@@ -122,6 +122,9 @@ func (c *Client) SetProfile(ctx context.Context, draft api.ProfileDraft) (api.Pr
 // Search implements api.Peer.
 func (c *Client) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
 	query := pageQuery(request) + "&suggest=" + strconv.FormatBool(request.Suggest)
+	if request.Patient {
+		query += "&patient=true"
+	}
 	return Call[api.Answer[api.Post]](ctx, c, http.MethodGet, "/v1/search?"+query, nil)
 }
 

@@ -121,7 +121,8 @@ func readPageRequest(r *http.Request) (api.Request, error) {
 		}
 	}
 	request.Suggest = slices.Contains(routeInputs[r.Pattern].parameters, "suggest")
-	for name, flag := range map[string]*bool{"unmuted": &request.Unmuted, "suggest": &request.Suggest} {
+	flags := map[string]*bool{"unmuted": &request.Unmuted, "suggest": &request.Suggest, "patient": &request.Patient}
+	for name, flag := range flags {
 		if !values.Has(name) {
 			continue
 		}

@@ -51,6 +51,11 @@ func (r *Reader) stuckAt(start time.Time) giveUp {
 	return at
 }
 
+func (at giveUp) laterBy(d time.Duration) giveUp {
+	at.usual, at.strained = at.usual.Add(d), at.strained.Add(d)
+	return at
+}
+
 // timeLeft goes by the strain as it is now.
 func (at giveUp) timeLeft() time.Duration {
 	if at.isStrained() {
@@ -102,7 +107,7 @@ func (s *scan) unlessStuck(ctx context.Context) (context.Context, context.Cancel
 	if s.giveUp.usual.IsZero() {
 		return ctx, func() {}
 	}
-	stuck, release := s.giveUp.bound(ctx)
+	stuck, release := s.giveUp.laterBy(graceOf(ctx)).bound(ctx)
 	ctx, cancel := context.WithCancelCause(ctx)
 	s.unstuck = context.AfterFunc(stuck, func() { cancel(context.Cause(stuck)) })
 	return ctx, func() {

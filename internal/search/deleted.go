@@ -8,7 +8,6 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/shard"
 )
 
 // ErrDeleteUnknown is the error of a look for a delete that no quorum answered.
@@ -16,8 +15,7 @@ var ErrDeleteUnknown = api.Errorf(api.ErrUnavailable, "too few replicas answer t
 
 // DeletedAt gives the posts of some moment that an author has deleted, some perhaps twice. It ends with an error if there may be more.
 func (r *Reader) DeletedAt(ctx context.Context, author posting.Key, at time.Time) iter.Seq2[posting.ID, error] {
-	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
-	home, second := shard.Author(author, shard.Posts), at.Truncate(time.Second)
+	second := at.Truncate(time.Second)
 	low, top := posting.FirstAt(posting.OrderAt(second)), posting.LastAt(posting.OrderAt(second.Add(time.Second-time.Microsecond)))
 	isItsTombstone := func(v version) bool {
 		return v.Author == author && v.Kind == posting.Tombstone && api.SameMoment(v.ID.Time(), at)
@@ -25,23 +23,20 @@ func (r *Reader) DeletedAt(ctx context.Context, author posting.Key, at time.Time
 	return func(yield func(posting.ID, error) bool) {
 		for high := top; ; {
 			r.streamPace().pay(ctx, ring.Quorum, api.MaxLimit) // an import makes dozens of these at once
-			within, cancel := r.inTime(ctx, Deadline)
-			s := &scan{Reader: r, home: home, pool: r.newPool(home, everything, low, high), want: api.MaxLimit, proofs: true, giveUp: r.stuckAt(time.Now())}
-			covered := s.run(within)
-			cancel()
-			for _, tombstone := range s.pool.versions(low, isItsTombstone) {
+			p, f := r.readAuthor(ctx, author, &quest{low: low, high: high}, true)
+			for _, tombstone := range p.versions(low, isItsTombstone) {
 				if !yield(tombstone.ID, nil) {
 					return
 				}
 			}
-			if !covered.whole() {
+			if !f.sure() {
 				yield(posting.ID{}, ErrDeleteUnknown)
 				return
 			}
-			if covered.floor.Compare(low) <= 0 {
+			if f.floor.Compare(low) <= 0 {
 				return
 			}
-			high, _ = covered.floor.Previous()
+			high, _ = f.floor.Previous()
 		}
 	}
 }

@@ -48,17 +48,28 @@ func (r *Reader) Post(ctx context.Context, id posting.ID) (api.Answer[api.Post],
 // PostsBy returns a page of an author's posts from high down, muted or not, and where the next page
 // begins, if there is one. whole says that the page lacks nothing.
 func (r *Reader) PostsBy(ctx context.Context, author posting.Key, high posting.ID) (posts []*posting.Record, next *posting.ID, whole bool) {
-	// Nobody waits for it, so it may take as many round trips on a slow link as on a quick one.
-	extra := max(0, stuckTrips*r.Endpoint.TypicalRTT()-stuckAfter)
-	ctx, cancel := r.inTime(ctx, Deadline+extra)
-	defer cancel()
+	q := quest{high: high}
+	_, f := r.readAuthor(ctx, author, &q, false)
+	posts, next = f.page(q)
+	return posts, next, f.whole() || f.sure() && next != nil
+}
+
+// readAuthor reads a page of an author's posts, as long a one as arrives, and sets the quest's want to that.
+func (r *Reader) readAuthor(ctx context.Context, author posting.Key, q *quest, proofs bool) (*pool, finding) {
 	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
-	home := shard.Author(author, shard.Posts)
-	s := &scan{
-		Reader: r, home: home, pool: r.newPool(home, everything, posting.ID{}, high),
-		want: api.MaxLimit, slack: hot.PageSlack, giveUp: r.stuckAt(time.Now().Add(extra)),
+	home := shard.From(author, shard.Posts)
+	for step := (stride{}); ; {
+		q.want = step.size()
+		began := time.Now()
+		s := r.scanFor(home.Shard, r.newPool(home.Shard, everything, q.low, q.high), *q)
+		s.slack, s.proofs, s.giveUp = hot.PageSlack, proofs, r.stuckAt(began)
+		within, cancel := r.patiently(ctx, step)
+		covered := s.run(within)
+		cancel()
+		f := findingOf(s.pool, covered, *q)
+		f.shards = []api.ShardAnswer{shardAnswer(home, covered)}
+		if step = step.after(f, time.Since(began), r.linkGrace()); step.size() >= q.want || ctx.Err() != nil {
+			return s.pool, f
+		}
 	}
-	covered := s.run(ctx)
-	posts, next = s.pool.page(covered, api.MaxLimit)
-	return posts, next, covered.whole() || covered.progressed && !covered.doubtful && next != nil
 }

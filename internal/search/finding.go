@@ -26,6 +26,8 @@ type quest struct {
 	held []*posting.Record
 	// reading, if set, is called for each shard that is read.
 	reading func()
+	// stride is that of a live search. It sets the time that the read has, and learns from how that goes.
+	stride *stride
 }
 
 func (q quest) stopsAt() posting.ID {

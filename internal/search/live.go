@@ -26,7 +26,7 @@ func (r *Reader) Watch(ctx context.Context, request api.Request, me Me) iter.Seq
 
 // planFor looks a stream's names up anew. Once it has opened, a name may be nobody's for a while, and it still owes the deletes of what former bearers posted.
 func (r *Reader) planFor(ctx context.Context, w *watch, search text.Search, me Me, last plan) (plan, error) {
-	ctx, cancel := r.inTime(ctx, Deadline)
+	ctx, cancel := r.patiently(ctx, w.short)
 	defer cancel()
 	if !w.opened {
 		return r.plan(ctx, search, me)

@@ -73,9 +73,11 @@ func (r *Reader) inTurn(ctx context.Context, p plan, q quest, bill readBill) (fi
 		reading()
 		reads.Add(1)
 	}
-	within, cancel := r.inTime(ctx, Deadline)
+	within, cancel := r.patiently(ctx, *q.stride)
 	defer cancel()
+	began := time.Now()
 	f := p.run(within, q)
+	*q.stride = q.stride.after(f, time.Since(began), r.linkGrace())
 	made := max(int(reads.Load()), 1)
 	return f, readBill{expected: made, owed: max(made-bill.expected, 0)}
 }

@@ -58,6 +58,10 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 	}
 	within, cancel := r.inTime(ctx, Deadline-time.Since(start))
 	defer cancel()
+	if request.Patient {
+		within, cancel = r.patiently(ctx, stride{})
+		defer cancel()
+	}
 	p, err := r.plan(within, search, me)
 	if err != nil {
 		return answer, err
@@ -179,7 +183,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 	defer hedge.Stop()
 	started, running := 0, 0
 	startNext := func() {
-		if started == len(contenders) || started > 0 && (ctx.Err() != nil || stuck.timeLeft() <= 0) {
+		if started == len(contenders) || started > 0 && (ctx.Err() != nil || stuck.timeLeft()+graceOf(ctx) <= 0) {
 			return
 		}
 		c := contenders[started]

@@ -89,14 +89,15 @@ func (r *Reader) Close() {
 func (r *Reader) Closed() bool { return r.ctx.Err() != nil }
 
 // Find returns the newest version of one record in a term's shards, or nil. sure says that a quorum answered.
+// On a slow link it takes longer than a search.
 func (r *Reader) Find(ctx context.Context, home shard.Shard, id posting.ID) (found *posting.Record, sure bool) {
+	ctx, cancel := r.patiently(ctx, stride{})
+	defer cancel()
 	found, covered := r.find(ctx, home, id)
 	return found, covered.whole()
 }
 
 func (r *Reader) find(ctx context.Context, home shard.Shard, id posting.ID) (*posting.Record, coverage) {
-	ctx, cancel := r.inTime(ctx, Deadline)
-	defer cancel()
 	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
 	s := &scan{Reader: r, home: home, pool: r.newPool(home, everything, id, id), want: 1, proofs: true, giveUp: r.stuckAt(time.Now())}
 	covered := s.run(ctx)

@@ -54,8 +54,10 @@ type watch struct {
 	sampling bool
 	// slow says that turns are far apart, so that the head is a long page, which spares most catch-ups.
 	slow bool
-	// reach is the number of pages that the next catch-up may read.
+	// reach is the number of full pages that the next catch-up may read.
 	reach int
+	// short is the stride of heads and tips, and long that of other pages. A quick head says nothing about those.
+	short, long stride
 
 	// wholeAt is when the last turn began that read all that the stream looks after.
 	wholeAt time.Time
@@ -210,13 +212,15 @@ func (w *watch) catchUp(reached posting.ID) (_ posting.ID, ok bool) {
 
 // readDown reads some pages below what has been reached, and returns how near to low they came.
 func (w *watch) readDown(reached, low posting.ID) (_ posting.ID, ok bool) {
-	for page := 0; page < w.reach && reached.Compare(low) > 0; page++ {
+	for left := w.reach * api.MaxLimit; left > 0 && reached.Compare(low) > 0; {
 		high, _ := reached.Previous()
+		size := w.long.size()
 		f := w.read(quest{low: low, high: high, want: api.MaxLimit})
-		if w.take(f); !f.sure() {
+		if w.take(f); f.sure() {
+			reached, left = f.floor, left-size
+		} else if w.long.size() >= size { // no shorter page is worth a try
 			return reached, false
 		}
-		reached = f.floor
 	}
 	return reached, true
 }
@@ -295,6 +299,10 @@ func (w *watch) lookAtStrays(now time.Time) {
 }
 
 func (w *watch) read(q quest) finding {
+	if q.stride = &w.short; q.want > api.DefaultLimit {
+		q.stride = &w.long
+	}
+	q.want = min(q.want, q.stride.size())
 	for id, record := range w.given {
 		if record != nil && id.Compare(q.high) <= 0 && id.Compare(q.low) >= 0 {
 			q.held = append(q.held, record)

@@ -55,7 +55,8 @@ func TestAStoppedPeerSaysSoToStreamsAndExports(t *testing.T) {
 			t.Errorf("the stream ended with %v", last)
 		}
 		began := time.Now()
-		if _, err := api.Export(w.Ctx, stopped, "", io.Discard); !errors.Is(err, api.ErrUnavailable) || time.Since(began) > 0 {
+		_, err := api.Export(w.Ctx, stopped, "", io.Discard)
+		if !errors.Is(err, api.ErrUnavailable) || time.Since(began) > 0 {
 			t.Errorf("the export ended after %v with %v", time.Since(began), err)
 		}
 	})
