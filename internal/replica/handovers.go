@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -19,10 +20,12 @@ type handoverKeeper struct {
 	r      *Replica
 	limits shard.Limits
 
-	flaring, tending, draining, folding *agenda
-	folds                               folds
-	closings                            closings
-	moved                               movedRecords
+	flaring, tending, draining, folding, undoing *agenda
+
+	folds    folds
+	closings closings
+	moved    movedRecords
+	sites    *memo[ring.Position, site]
 	// heat follows the rate of new posts of the homes that were last written to.
 	heat *memo[ring.Position, handover.Heat]
 	// dropping is held while moved records are dropped, and while a fold comes to count on some.
@@ -37,15 +40,18 @@ type handoverKeeper struct {
 	confirming singleflight.Group
 	// inquiring says that there are offers to ask about.
 	inquiring async.Signal
-	// offers is guarded by Replica.mu.
-	offers *handover.Book
+	// Replica.mu guards offers, and the number of their disputes that are being settled.
+	offers   *handover.Book
+	settling int
+	// anyDisputed spares reads that lock.
+	anyDisputed atomic.Bool
 }
 
 func newHandoverKeeper(r *Replica) *handoverKeeper {
 	links, _ := lru.New[[2]shard.Shard, struct{}](256) // fails only for a size below 1
 	limits := shard.LimitsOf(r.Rules.SmallShards)
 	return &handoverKeeper{
-		r: r, limits: limits, closings: newClosings(),
+		r: r, limits: limits, closings: newClosings(), sites: newSites(), undoing: newAgenda(),
 		heat:    newMemo[ring.Position](maxWarmHomes, func() *handover.Heat { return &handover.Heat{Limits: limits} }),
 		flaring: newAgenda(), tending: newAgenda(), draining: newAgenda(), folding: newAgenda(), links: links,
 		folds: newFolds(), dropping: make(chan struct{}, 1), uploading: make(chan struct{}, 1),
@@ -62,6 +68,7 @@ func (k *handoverKeeper) start() {
 	k.r.workers.Go(func() { k.flaring.run(k.r.ctx, k.flare) })
 	k.r.workers.Go(func() { k.tending.run(k.r.ctx, k.tend) })
 	k.r.workers.Go(func() { k.draining.run(k.r.ctx, k.drain) })
+	k.r.workers.Go(func() { k.undoing.run(k.r.ctx, k.undoFalseHandovers) })
 	k.r.workers.Go(k.inquireAsNeeded)
 }
 
