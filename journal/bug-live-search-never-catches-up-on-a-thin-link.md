@@ -17,4 +17,8 @@ Exports and lists work above the API, so `Request.Patient` gives them the link's
 
 **Cost.** Where round trips take over 0.3 s, a read that fails takes about eight, so `unavailable` comes later. A peer of an earlier release refuses `patient`, which a client sends only after three failed pages.
 
+**What is left**, by reading. A relay's page that does not arrive looks like a relay that is short of upload, so it earns no more time. On a thin link, a stream of a query with relays can stay `unavailable`.
+
+**What failed.** At first a stream whose pages had shrunk opened with fewer than 20 posts. `TestAStreamOpensWithAFullPageThoughItsReadsAreShort` holds that.
+
 **Test.** `TestALiveSearchCatchesUpOnAPoorLink` and `TestAnExportEndsOnAPoorLink`.

@@ -186,9 +186,10 @@ func (w *watch) readHead(now time.Time) (reached posting.ID, ok bool) {
 	return reached, true
 }
 
-// fill reads on below a page for which the time ran out.
+// fill reads on below a page for which the time ran out, or that its stride has cut short.
 func (w *watch) fill(f finding, q quest) finding {
-	for page := 0; page < catchUpPages && f.sure() && !f.finished; page++ {
+	isShort := func() bool { return len(f.results) < q.want && f.floor.Compare(q.stopsAt()) > 0 }
+	for left := catchUpPages * api.MaxLimit; left > 0 && f.sure() && isShort(); left -= w.short.size() {
 		rest := quest{want: max(q.want-len(f.results), 1)}
 		rest.high, _ = f.floor.Previous()
 		f = f.followedBy(w.read(rest))

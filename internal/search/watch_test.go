@@ -267,3 +267,10 @@ func TestAStreamThatFellBehindReportsTheDeletesOfWhatItGave(t *testing.T) {
 	s.tombstones = append(s.tombstones, s.numbered(2))
 	s.expect(10, "deleted 2")
 }
+
+func TestAStreamOpensWithAFullPageThoughItsReadsAreShort(t *testing.T) {
+	s := newStage(t)
+	s.short = stride{less: api.MaxLimit - 1}
+	s.post(30, time.Minute, time.Minute)
+	s.expect(1, "11-30, current since -1200")
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
@@ -112,5 +113,17 @@ func TestAnEditAndAnImportAreSavedOnAPoorLink(t *testing.T) {
 			t.Error(err)
 		}
 		w.Drain(phone)
+	})
+}
+
+func TestKnownBugANewDeviceOnAFarLinkRefusesAnEdit(t *testing.T) {
+	InWorld(t, 8, 1000, func(t *testing.T, w *World) {
+		Must(w.Peers[0].SetProfile(w.Ctx, api.ProfileDraft{Username: "ana"}))
+		laptop := w.LaptopOf(w.Peers[0])
+		laptop.Host.SetLink(simnet.Link{Delay: time.Second})
+		knownbug.Always(t, func() error {
+			_, err := laptop.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("at sea")})
+			return err
+		})
 	})
 }
