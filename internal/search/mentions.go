@@ -8,21 +8,9 @@ import (
 	"github.com/murmur-search/murmur/internal/text"
 )
 
-// queryFor puts a key in place of to:me. The zero key is that of an identity that has not been made.
-func queryFor(query *text.Query, me posting.Key) (_ *text.Query, possible bool) {
-	if me == (posting.Key{}) {
-		return query.ForNobody()
-	}
-	return query.For(me), true
-}
-
 // matchesFor returns the posts that a query matches if to:me stands for a key.
 func matchesFor(query *text.Query, me posting.Key, posts []*posting.Record) []*posting.Record {
-	query, possible := queryFor(query, me)
-	if !possible {
-		return nil
-	}
-	matcher := shard.MatchQuery(query)
+	matcher := shard.MatchQuery(query.For(me))
 	return without(posts, func(post *posting.Record) bool { return !matcher.Match(post) })
 }
 
@@ -40,8 +28,8 @@ func (r *Reader) formerMentions(
 			}
 		}
 		if len(authors) > 0 {
-			then, _ := queryFor(query, former)
-			p.mentioned, parts = with(p.mentioned, former), append(parts, onlyDeletes(r.among(then, authors, nobody)))
+			p.mentioned = with(p.mentioned, former)
+			parts = append(parts, onlyDeletes(r.among(query.For(former), authors, nobody)))
 		}
 	}
 	return parts

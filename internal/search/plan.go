@@ -73,11 +73,7 @@ func (r *Reader) replan(
 				return p, err
 			}
 			parts = append(parts, r.formerMentions(&p, a.Query, key, last.mentioned, shown)...)
-			var possible bool
-			if a.Query, possible = queryFor(a.Query, key); !possible {
-				parts = append(parts, unasked(a.Query, true))
-				continue
-			}
+			a.Query = a.For(key)
 		}
 		except, err := keysOf(a.Except, bearers, me)
 		if err != nil {

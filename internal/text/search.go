@@ -11,7 +11,7 @@ import (
 // Limits of a search, each of which costs it shards to read.
 const (
 	MaxAlternatives = 16
-	// MaxAuthors bounds the keys of all alternatives together, and MaxAuthorNames their usernames.
+	// MaxAuthors bounds the different keys of all alternatives together, and MaxAuthorNames their usernames.
 	MaxAuthors     = 1000
 	MaxAuthorNames = 16
 )
@@ -57,7 +57,7 @@ func ParseSearch(s string) (Search, error) {
 	}
 	var search Search
 	var forms []string
-	keys, names := 0, 0
+	keys, names := map[[32]byte]bool{}, map[string]bool{}
 	for _, c := range choices {
 		a, err := c.alternative()
 		if err != nil && len(choices) > 1 {
@@ -71,10 +71,15 @@ func ParseSearch(s string) (Search, error) {
 		}
 		search, forms = append(search, a), append(forms, form)
 		for _, authors := range a.Lists() {
-			keys, names = keys+len(authors.Keys), names+len(authors.Names)
+			for _, key := range authors.Keys {
+				keys[key] = true
+			}
+			for _, name := range authors.Names {
+				names[name] = true
+			}
 		}
 	}
-	if keys > MaxAuthors || names > MaxAuthorNames {
+	if len(keys) > MaxAuthors || len(names) > MaxAuthorNames {
 		return nil, errTooManyAuthors
 	}
 	return search, nil
@@ -152,13 +157,6 @@ func (q *Query) By(author [32]byte) *Query {
 	return &by
 }
 
-// ForNobody is For where whoever searches has no key, and so no mentions. It reports false if nothing can match.
-func (q *Query) ForNobody() (_ *Query, possible bool) {
-	nobodys := *q
-	nobodys.labels = slices.DeleteFunc(slices.Clone(q.labels), func(label string) bool { return label == "-"+toMe })
-	return &nobodys, !nobodys.MentionsMe()
-}
-
 // Narrows reports whether the query leaves out posts for their labels, or for words that they have.
 func (q *Query) Narrows() bool { return len(q.excluded)+len(q.labels) > 0 }
 
@@ -189,5 +187,6 @@ func (a Alternative) canonical() string {
 var (
 	errNothing        = errors.New("the query has nothing to search for: give a word, a #hashtag or from:KEY")
 	errNotUTF8        = errors.New("the query is not valid UTF-8")
-	errTooManyAuthors = fmt.Errorf("the query has too many authors: from: takes at most %d keys and %d usernames, counted in each alternative", MaxAuthors, MaxAuthorNames)
+	errTooManyAuthors = fmt.Errorf(
+		"the query has too many authors: from: takes at most %d keys and %d usernames", MaxAuthors, MaxAuthorNames)
 )

@@ -103,3 +103,11 @@ func FuzzSearch(f *testing.F) {
 		}
 	})
 }
+
+func TestAuthorsCountOnceHoweverManyAlternativesShareThem(t *testing.T) {
+	words := strings.Join(strings.Split("abcdefghijklmnop", ""), " OR ")
+	search, err := ParseSearch("(" + manyAuthors(MaxAuthors, " ") + " from:@ana from:@bob) AND (" + words + ")")
+	if err != nil || len(search) != MaxAlternatives {
+		t.Errorf("%d alternatives: %v", len(search), err)
+	}
+}
