@@ -17,8 +17,10 @@ func Hashtags(s string) iter.Seq2[int, int] {
 		folded, lengths := fold(nil, s), foldedLengths(s)
 		// place undoes folding for an offset. What folds to nothing, as an accent does, stays with the text before it.
 		place := func(offset int) int { return sort.SearchInts(lengths, offset+1) }
+		// A tag may end inside what one character folds to.
+		placeEnd := func(offset int) int { return max(place(offset), place(offset-1)+1) }
 		for _, t := range scan(nil, folded) {
-			if t.isHashtag(folded) && !yield(place(t.tagStart), place(writtenEnd(folded, t.tagEnd))) {
+			if t.isHashtag(folded) && !yield(place(t.tagStart), placeEnd(writtenEnd(folded, t.tagEnd))) {
 				return
 			}
 		}

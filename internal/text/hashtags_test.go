@@ -79,3 +79,15 @@ func FuzzFoldedLengths(f *testing.F) {
 		}
 	})
 }
+
+func TestAHashtagThatEndsInsideACharacterTakesAllOfIt(t *testing.T) {
+	for post, want := range map[string]string{"a #ﷺ b": "#ﷺ", "#ﷻ": "#ﷻ", "#top½ x": "#top½", "#a… b": "#a"} {
+		tags := writtenHashtags(post)
+		if !slices.Equal(tags, []string{want}) {
+			t.Errorf("%q has %q, want %q", post, tags, want)
+		}
+		if q, err := ParseQuery(want); err != nil || !q.Match(post) || !reaches(q, Terms(post)) {
+			t.Errorf("%q does not find %q: %v", want, post, err)
+		}
+	}
+}
