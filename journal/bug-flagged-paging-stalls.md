@@ -8,7 +8,7 @@
 A search with few matches had the same fault sooner: a flagged page that found nothing did not move its cursor, however far it had read.
 
 **Fix.** The cursor notes how far any page has read, with or without results. The next page makes two reads at once: the range again, and onward from there. If the first is sure, it alone counts, as before. Otherwise the page has what both found.
-The same run then gave all 700, in nine pages.
+The same run then gave all 700, in nine pages. The two reads [now come in turn](bug-follows-lose-results.md).
 
 | Option | Why not |
 |---|---|

@@ -11,8 +11,9 @@ import (
 )
 
 // A cursor never passes a range that no page has vouched for. A page that may lack posts gives what it has all the
-// same, so its cursor names those. The next page reads the range again, and leaves them out. That may take all
-// of its time, so it also reads on from where the last page ended.
+// same, so its cursor names those. The next page reads the range again, and leaves them out. It then reads on from
+// where the last page ended, and not at once, since the two would share one upload. The first may take all of its
+// time, so a page that got no further has the next begin with the second.
 
 // maxAhead bounds the results that a cursor names. Beyond it, a walk goes on below them, and is flagged to its end.
 const maxAhead = 400
@@ -31,24 +32,32 @@ type walk struct {
 	untouched posting.ID
 	// gapped says that it has passed a range unvouched after all, for want of room.
 	gapped bool
+	// onwardFirst says that the last page was short, and got no further than the one before.
+	onwardFirst bool
 }
+
+// hasOnward reports whether earlier pages have ended between the walk's top and its end.
+func (w walk) hasOnward() bool { return w.untouched != w.high && w.untouched != posting.ID{} }
 
 // find looks for the walk's next page.
 func (w walk) find(ctx context.Context, find finder, limit int) finding {
-	if w.untouched == w.high {
-		return find(ctx, quest{high: w.high, want: limit})
+	if !w.hasOnward() {
+		return find(ctx, quest{high: w.high, want: limit + len(w.ahead)})
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	onward := make(chan finding)
-	go func() { onward <- find(ctx, quest{high: w.untouched, want: limit}) }()
-	again := find(ctx, quest{high: w.high, want: limit + len(w.ahead)})
+	var again, onward finding
+	if w.onwardFirst {
+		onward = find(ctx, quest{high: w.untouched, want: limit})
+	}
+	if !w.onwardFirst || ctx.Err() == nil {
+		again = find(ctx, quest{high: w.high, want: limit + len(w.ahead)})
+	}
 	if again.sure() {
-		cancel()
-		<-onward
 		return again
 	}
-	f := <-onward
+	if !w.onwardFirst && ctx.Err() == nil {
+		onward = find(ctx, quest{high: w.untouched, want: limit})
+	}
+	f := onward
 	f.results, f.shards = resultsOf([]finding{again, f}), onePerTerm(slices.Concat(again.shards, f.shards))
 	for i := range f.shards {
 		f.shards[i].Covered = false
@@ -63,10 +72,17 @@ func (w walk) page(f finding, limit int) (results []*posting.Record, next *walk)
 	f.results = without(found, func(r *posting.Record) bool { return slices.Contains(w.ahead, fingerprintOf(r.ID)) })
 	if !f.sure() {
 		results = f.results[:min(len(f.results), limit, maxAhead-len(w.ahead))]
-		if below, ok := f.floor.Previous(); ok && len(results) == len(f.results) {
+		before := w.untouched
+		switch below, ok := f.floor.Previous(); {
+		case len(results) < len(f.results):
+		case ok:
 			w.untouched = lower(w.untouched, below)
+		case f.progressed:
+			w.untouched = posting.ID{}
 		}
-		return results, new(w.giving(results))
+		w = w.giving(results)
+		w.onwardFirst = w.hasOnward() && w.untouched == before && len(results) < limit
+		return results, &w
 	}
 	results, high := f.page(quest{high: w.high, want: limit})
 	if high == nil {
@@ -95,8 +111,8 @@ func (w walk) giving(results []*posting.Record) walk {
 	return w
 }
 
-// The first byte after a plain cursor.
-const wholeWalk, gappedWalk = 1, 2
+// The first byte after a plain cursor is one of the first two, perhaps with the third.
+const wholeWalk, gappedWalk, onwardFirst = 1, 2, 4
 
 // encode returns a plain cursor if nothing is ahead or passed. Otherwise that holds untouched, and its checksum also covers what follows it:
 //
@@ -108,6 +124,9 @@ func (w walk) encode(query string) *string {
 	raw := append([]byte{wholeWalk}, w.high[:]...)
 	if w.gapped {
 		raw[0] = gappedWalk
+	}
+	if w.onwardFirst {
+		raw[0] |= onwardFirst
 	}
 	for _, given := range w.ahead {
 		raw = append(raw, given[:]...)
@@ -125,10 +144,12 @@ func parseWalk(encoded, query string) (walk, error) {
 	raw, err := base64.RawURLEncoding.DecodeString(rest)
 	size := len(raw) - 1 - idSize
 	if err != nil || size < 0 || size%len(fingerprint{}) != 0 || size > maxAhead*len(fingerprint{}) ||
-		raw[0] != wholeWalk && raw[0] != gappedWalk || posting.ID(raw[1:]).Compare(shard.Top()) > 0 {
+		raw[0]&^onwardFirst != wholeWalk && raw[0]&^onwardFirst != gappedWalk ||
+		posting.ID(raw[1:]).Compare(shard.Top()) > 0 {
 		return walk{}, api.Errorf(api.ErrInvalid, "the cursor is damaged")
 	}
-	w := walk{high: posting.ID(raw[1:]), untouched: head.high, gapped: raw[0] == gappedWalk}
+	w := walk{high: posting.ID(raw[1:]), untouched: head.high, gapped: raw[0]&gappedWalk != 0}
+	w.onwardFirst = raw[0]&onwardFirst != 0
 	for given := range slices.Chunk(raw[1+idSize:], len(fingerprint{})) {
 		w.ahead = append(w.ahead, fingerprint(given))
 	}

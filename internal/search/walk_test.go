@@ -7,7 +7,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -141,4 +143,31 @@ func TestAWalkInDoubtReachesTheEndThoughNoReadGetsFar(t *testing.T) {
 			t.Errorf("the pages held %d of %d matches", len(shown), len(want))
 		}
 	}
+}
+
+// Two reads at once would each get half as far, and no further than the pages before.
+func TestAWalkGetsOnThoughOneReadTakesAllOfTheUploadAndTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		posts := signedPosts(100)
+		var reading atomic.Int32
+		find := func(ctx context.Context, q quest) finding {
+			if reading.Add(1) > 1 {
+				t.Error("two reads share the upload")
+			}
+			defer reading.Add(-1)
+			<-ctx.Done()
+			return finding{results: listed(posts, 0, api.DefaultLimit)(ctx, q).results}
+		}
+		var shown []*posting.Record
+		for cursor, last := "", "none"; cursor != last; {
+			ctx, cancel := context.WithTimeout(t.Context(), Deadline)
+			at := must(parseWalk(cursor, "storm"))
+			results, next := at.page(at.find(ctx, find, api.DefaultLimit), api.DefaultLimit)
+			cancel()
+			shown, cursor, last = append(shown, results...), *next.encode("storm"), cursor
+		}
+		if !slices.Equal(shown, posts) {
+			t.Errorf("the pages held %d of %d posts", len(shown), len(posts))
+		}
+	})
 }
