@@ -23,6 +23,8 @@ const (
 	surveyLasts = 10 * time.Second
 	// minTrendPosts keeps a hashtag that was used once from being called busy.
 	minTrendPosts = 2
+	// trendsAtOnce candidates are read together, and more until so many have a post that counts.
+	trendsAtOnce = 12
 )
 
 // trends is what a reader knows of busy hashtags.
@@ -32,7 +34,7 @@ type trends struct {
 	latest chan survey
 }
 
-// survey has the first page of each candidate.
+// survey has the candidates, and the first pages of those that have been needed.
 type survey struct {
 	began   time.Time
 	tags    []string
@@ -60,6 +62,8 @@ func (r *Reader) Trending(ctx context.Context, request api.Request, me Me) (api.
 		return api.Answer[api.Trend]{}, err
 	}
 	start, answer := time.Now(), api.Answer[api.Trend]{Results: []api.Trend{}}
+	within, cancel := r.inTime(r.ctx, Deadline) // others may be waiting for the survey, so it outlives ctx
+	defer cancel()
 	var s survey
 	select {
 	case s = <-r.trends.latest:
@@ -67,20 +71,26 @@ func (r *Reader) Trending(ctx context.Context, request api.Request, me Me) (api.
 		return api.Answer[api.Trend]{Partial: true}, ctx.Err()
 	}
 	if start.Sub(s.began) >= surveyLasts {
-		s = r.survey() // others may be waiting for it, so it outlives ctx
+		s = r.survey(within)
 	}
-	r.trends.latest <- s
+	defer func() { r.trends.latest <- s }()
 
-	weights := map[string]float64{}
-	for i, page := range s.pages {
-		answer.Shards, answer.Partial = append(answer.Shards, page.Shards...), answer.Partial || page.Partial
-		if score := trend.ScoreOf(unmuted(page.Results, me), r.Verifier.Now()); score.Posts >= minTrendPosts {
-			answer.Results = append(answer.Results, api.Trend{Tag: s.tags[i], Posts: score.Posts, Authors: score.Authors})
-			weights[s.tags[i]] = score.Weight
+	weights, heard, read := map[string]float64{}, 0, 0
+	for read < len(s.tags) && heard < trendsAtOnce && !answer.Partial {
+		for _, page := range r.wave(within, &s, read, me) {
+			answer.Shards, answer.Partial = append(answer.Shards, page.Shards...), answer.Partial || page.Partial
+			score := trend.ScoreOf(unmuted(page.Results, me), r.Verifier.Now())
+			if score.Posts >= minTrendPosts {
+				answer.Results = append(answer.Results, api.Trend{Tag: s.tags[read], Posts: score.Posts, Authors: score.Authors})
+				weights[s.tags[read]] = score.Weight
+			}
+			read, heard = read+1, heard+btoi(score.Posts > 0)
 		}
 	}
+	// Those that came to nothing may have kept others out.
+	answer.Partial = answer.Partial || heard < trendsAtOnce && read == trend.Listed
 	slices.SortStableFunc(answer.Results, func(a, b api.Trend) int { return cmp.Compare(weights[b.Tag], weights[a.Tag]) })
-	answer.Results = answer.Results[:min(len(answer.Results), limit)]
+	answer.Results = answer.Results[:min(len(answer.Results), limit, trendsAtOnce)]
 	answer.Partial, answer.TookMS = answer.Partial || s.unheard, millisecondsSince(start)
 	return answer, ctx.Err()
 }
@@ -96,23 +106,34 @@ func unmuted(posts []api.Post, me Me) (ids []posting.ID) {
 	return ids
 }
 
-// survey reads pages of the usual size, which a hot tag's relays hold already.
-func (r *Reader) survey() survey {
-	s := survey{began: time.Now()}
-	ctx, cancel := r.inTime(r.ctx, Deadline)
-	defer cancel()
-	lists := r.tallies(ctx, r.Overlay.Among(ring.Arc{}, talliesAsked))
-	s.unheard = len(lists) == 0
-	s.tags = trend.Candidates(append(lists, r.trends.tally.Busiest(r.Verifier.Now())))
-	s.pages = make([]api.Answer[api.Post], len(s.tags))
+func (r *Reader) survey(ctx context.Context) survey {
+	began, lists := time.Now(), r.tallies(ctx, r.Overlay.Among(ring.Arc{}, talliesAsked))
+	own := r.trends.tally.Busiest(r.Verifier.Now())
+	return survey{began: began, tags: trend.Candidates(append(lists, own)), unheard: len(lists) == 0}
+}
+
+// wave returns the pages of the candidates from first on, and adds those that a survey lacks to it.
+// They are of the usual size, which a hot tag's relays hold already.
+func (r *Reader) wave(ctx context.Context, s *survey, first int, me Me) []api.Answer[api.Post] {
+	tags := s.tags[first:min(first+trendsAtOnce, len(s.tags))]
+	pages, lacking := make([]api.Answer[api.Post], len(tags)), len(s.pages) == first
+	if lacking {
+		s.pages = append(s.pages, pages...)
+	}
 	var reads sync.WaitGroup
-	for i, tag := range s.tags {
+	for i, tag := range tags {
 		reads.Go(func() { // a page that fails says so itself
-			s.pages[i], _ = r.Posts(ctx, api.Request{Query: tag}, Me{Hides: func(posting.Key) bool { return false }})
+			if lacking {
+				s.pages[first+i], _ = r.Posts(ctx, api.Request{Query: tag}, Me{Hides: nobody})
+			}
+			pages[i] = s.pages[first+i]
+			if len(pages[i].Results) == api.DefaultLimit && len(unmuted(pages[i].Results, me)) < minTrendPosts {
+				pages[i], _ = r.Posts(ctx, api.Request{Query: tag}, me) // muted posts have filled it
+			}
 		})
 	}
 	reads.Wait()
-	return s
+	return pages
 }
 
 // tallies returns the lists of the first two thirds of some members, since the rest may be away.

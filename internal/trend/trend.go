@@ -25,7 +25,7 @@ const (
 	Window   = time.Hour
 	halfLife = 20 * time.Minute
 	// Listed is the length of a tally's list, and the number of candidates.
-	Listed = 12
+	Listed = 48
 
 	tagsKept = 128
 	// tagsPerPost keeps one post from pushing all others out of a tally.

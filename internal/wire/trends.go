@@ -6,7 +6,7 @@ import (
 )
 
 // TrendsMethod asks a member for the hashtags that it has lately stored most. The reply is only a hint.
-var TrendsMethod = transport.Method[struct{}, Trends]{Code: opcode.Trends, Class: transport.Search, ReplyBytes: 256}
+var TrendsMethod = transport.Method[struct{}, Trends]{Code: opcode.Trends, Class: transport.Search, ReplyBytes: 768}
 
 // Trends lists hashtags, the busiest first.
 type Trends struct {
