@@ -121,11 +121,11 @@ func (j *job) send(s step) (r report) {
 	case s == toTerms:
 		return report{err: j.deliverAll(all[1:], record, j.ticket)}
 	case j.isDuty():
-		return report{err: j.deliverAll(all, record, j.ticket)}
+		return report{err: j.deliverNewNamesFirst(all)}
 	case s == toAuthor:
 		r.err = j.deliverAll(all[:1], record, j.ticket)
 	default:
-		r.err = j.deliverAll(all, record, j.ticket)
+		r.err = j.deliverNewNamesFirst(all)
 	}
 	atAuthor := all[0]
 	for _, raw := range atAuthor.met {
@@ -145,12 +145,24 @@ func (j *job) send(s step) (r report) {
 	return r
 }
 
+// deliverNewNamesFirst keeps a person under their old names until they are found under the new.
+func (j *job) deliverNewNamesFirst(all []*delivery) error {
+	if j.subject.Kind == posting.Profile {
+		own := shard.TermsOf(j.subject)
+		first := slices.DeleteFunc(slices.Clone(all), func(d *delivery) bool { return !slices.Contains(own, d.term) })
+		if err := j.deliverAll(first, j.subject, j.ticket); err != nil {
+			return err
+		}
+	}
+	return j.deliverAll(all, j.subject, j.ticket)
+}
+
 // shards returns the deliveries to all that the record must reach, the author's own first.
 func (j *job) shards() []*delivery {
 	var terms []shard.Term
 	if j.subject.Kind == posting.Tombstone {
 		terms = []shard.Term{shard.From(j.subject.Author, shard.Posts)}
-	} else if !j.isDuty() {
+	} else if !j.isDuty() || j.subject.Kind == posting.Profile {
 		terms = shard.TermsOf(j.subject)
 	}
 	// A reader who finds no card says that the post does not exist, so the post is not saved until the card is.
