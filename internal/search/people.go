@@ -50,7 +50,7 @@ func (r *Reader) People(ctx context.Context, request api.Request, me Me) (answer
 	for _, p := range s.muted {
 		answer.Muted = append(answer.Muted, p.Author.String())
 	}
-	if answer.Partial = s.partial || !all || len(shown) < len(s.page); more {
+	if answer.Partial = s.partial || s.at.gapped || !all || len(shown) < len(s.page); more {
 		answer.Next = s.at.encode(s.lists)
 	}
 	if request.Cursor == "" && !answer.Partial {
@@ -84,8 +84,14 @@ type peopleSearch struct {
 }
 
 // stayAt takes the cursor back to where the page began, so that the next page can give the rest.
-// It returns as many of those who were to be shown as the cursor has room to name.
+// It returns as many of those who were to be shown as the cursor has room to name. A search by key goes on below them
+// instead, and is flagged to its end.
 func (s *peopleSearch) stayAt(began peopleCursor, shown []*posting.Record) []*posting.Record {
+	if began.list == len(s.lists) && len(began.given)+len(shown) > maxAhead {
+		s.at.high, _ = shown[len(shown)-1].ID.Previous()
+		s.at.gapped = true
+		return shown
+	}
 	shown = shown[:min(len(shown), maxAhead-len(began.given))]
 	s.at = began
 	s.at.ahead += len(shown) + len(s.muted)

@@ -24,11 +24,15 @@ type peopleCursor struct {
 	given []uint64
 	// ahead counts those that were shown ahead of their ranks: familiar ones, and those on a page that may lack others.
 	ahead int
+	// gapped is as for a walk.
+	gapped bool
 }
 
 const (
 	idSize         = len(posting.ID{})
 	peopleHeadSize = 4 + 2*idSize
+	// gappedList is added to the list of a gapped cursor.
+	gappedList = 0x80
 )
 
 func (c peopleCursor) gave(key posting.Key) bool {
@@ -50,7 +54,8 @@ func tieOf(lists []shard.List, rest string) shard.Filter {
 
 // encode leaves out the keys that the search has passed for good, and the last that were named if it has no room.
 func (c peopleCursor) encode(lists []shard.List) *string {
-	raw := slices.Concat([]byte{byte(c.list)}, c.low[:], []byte{c.past.Distance}, c.past.ID[:])
+	list := byte(c.list + gappedList*btoi(c.gapped))
+	raw := slices.Concat([]byte{list}, c.low[:], []byte{c.past.Distance}, c.past.ID[:])
 	raw = binary.BigEndian.AppendUint16(raw, uint16(min(c.ahead, maxAhead)))
 	given := without(c.given, func(order uint64) bool { return c.list == len(lists) && order > c.high.Order() })
 	for _, order := range given[:min(len(given), maxAhead)] {
@@ -70,10 +75,10 @@ func parsePeopleCursor(encoded string, lists []shard.List) (peopleCursor, error)
 	raw, _ := base64.RawURLEncoding.DecodeString(rest) // the checksum has vouched for it
 	size := len(raw) - peopleHeadSize
 	fits := size >= 0 && size%8 == 0 && size <= 8*maxAhead
-	if !fits || int(raw[0]) > len(lists) || posting.ID(raw[1:]).Compare(c.high) > 0 {
+	if !fits || int(raw[0]&^gappedList) > len(lists) || posting.ID(raw[1:]).Compare(c.high) > 0 {
 		return c, api.Errorf(api.ErrInvalid, "the cursor is damaged, or from an earlier release")
 	}
-	c.list, c.low = int(raw[0]), posting.ID(raw[1:])
+	c.list, c.gapped, c.low = int(raw[0]&^gappedList), raw[0]&gappedList != 0, posting.ID(raw[1:])
 	c.past = shard.Rank{Distance: raw[1+idSize], ID: posting.ID(raw[2+idSize:])}
 	c.ahead = int(binary.BigEndian.Uint16(raw[2+2*idSize:]))
 	for order := range slices.Chunk(raw[peopleHeadSize:], 8) {
