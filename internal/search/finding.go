@@ -7,6 +7,7 @@ import (
 	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // A search for posts is built in layers, each of which turns a quest into a finding:
@@ -65,23 +66,19 @@ func findingOf(p *pool, c coverage, q quest) finding {
 	if c.progressed && c.floor != p.low {
 		f.floor = c.floor
 	}
-	if f.results = c.undisputed(p, f.floor); c.responded && !c.progressed {
-		f.results = slices.DeleteFunc(f.results, c.mayBeDeleted(p))
-	}
+	f.results = c.undisputed(p, f.floor)
 	for _, tombstone := range p.versions(p.low, func(v version) bool { return v.Kind == posting.Tombstone }) {
 		f.deleted = append(f.deleted, tombstone.ID)
 	}
 	return f
 }
 
-// mayBeDeleted returns a test for the results of which a shard that was not read can hold a due tombstone. A post
-// may linger in a parent while its tombstone goes to the child, and a term that has responded must not show it.
-func (c coverage) mayBeDeleted(p *pool) func(*posting.Record) bool {
-	due := posting.OrderAt(p.verifier.Now().Add(-hot.NotYetDue))
-	return func(r *posting.Record) bool {
-		holds := func(s *source) bool { return len(s.mayHold([]posting.ID{r.ID})) > 0 }
-		return r.Kind == posting.Post && r.ID.Order() <= due && slices.ContainsFunc(c.unread, holds)
-	}
+// mayBeSuperseded reports whether a scan that got nowhere has grounds to doubt a result: a page has marked it, or an
+// unread shard can hold what is due to replace it. A record may linger in a parent while that goes to the child.
+func (c coverage) mayBeSuperseded(r *posting.Record, p *pool) bool {
+	due := r.Kind != posting.Post || r.ID.Order() <= posting.OrderAt(p.verifier.Now().Add(-hot.NotYetDue))
+	holds := func(s *source) bool { return len(s.mayHold([]posting.ID{r.ID})) > 0 }
+	return slices.Contains(c.unweighed, wire.MarkOf(r.ID)) || c.responded && due && slices.ContainsFunc(c.unread, holds)
 }
 
 // page cuts the results to a limit, and says where the search goes on, if it does.
