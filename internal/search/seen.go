@@ -88,17 +88,15 @@ func (r *Reader) See(profiles []*posting.Record) (newest []*posting.Record, err 
 }
 
 // show is See for a search that began at start. If the disk is full or slow, it returns only the
-// versions that were on it already, and false.
+// profiles whose newest versions were on it already, and false.
 func (r *Reader) show(start time.Time, profiles []*posting.Record) (shown []*posting.Record, all bool) {
-	all = true
 	for _, p := range profiles {
 		seen := r.Seen(p.Author)
-		if seen != nil {
+		if seen != nil && !p.Supersedes(seen) {
 			shown = append(shown, seen)
 		}
-		all = all && seen != nil && !p.Supersedes(seen)
 	}
-	if all || r.ctx.Err() != nil {
+	if all = len(shown) == len(profiles); all || r.ctx.Err() != nil {
 		return shown, all
 	}
 	synced := make(chan []*posting.Record, 1)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
@@ -20,5 +21,27 @@ func TestAStoredRecordThatIsNoProfileHidesNone(t *testing.T) {
 		if shown := must(r.See([]*posting.Record{profile})); shown[0] != profile || r.Seen(key).Sum != profile.Sum {
 			t.Errorf("a record of kind %x outlasts the profile", wrong.Kind)
 		}
+	}
+}
+
+func TestAProfileIsNotShownInPlaceOfANewerOneThatCouldNotBeNoted(t *testing.T) {
+	r := New(Config{Store: simdisk.NewDisk().Open()})
+	must(r.See([]*posting.Record{must(alice.Profile(1, "alice", "", "ashore"))}))
+	r.Close()
+	newer := must(alice.Profile(2, "alice", "", "at sea"))
+	if shown, all := r.show(noon, []*posting.Record{newer}); len(shown) > 0 || all {
+		t.Errorf("it shows %d profiles, and calls that all: %t", len(shown), all)
+	}
+}
+
+func TestAProfileIsNotShownBesideAnUnreadShardThatCanReplaceIt(t *testing.T) {
+	list := must(shard.PeopleLists("alice"))[0]
+	p := (&Reader{}).newPool(list.Shard, list.Matcher, posting.ID{}, shard.Top())
+	p.add(must(alice.Profile(1, "alice", "", "")))
+	c := coverage{responded: true}
+	before := len(c.undisputed(p, p.low))
+	c.unread = []*source{{shard: list.Shard, high: shard.Top()}}
+	if after := len(c.undisputed(p, p.low)); before != 1 || after != 0 {
+		t.Errorf("it shows %d profiles, and %d beside the unread shard", before, after)
 	}
 }
