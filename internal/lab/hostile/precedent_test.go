@@ -113,7 +113,8 @@ func TestAnAdmissionThatLapsesAsATrialOpensConvictsNobody(t *testing.T) {
 // admit has the gate admit a post of the writer, which is a modified client.
 func (w *world) admit(post *posting.Record) wire.Pass {
 	a := w.writer.agent
-	admission := a.claim(w.ctx, post, wire.Admission{Slot: posting.Slot{Period: a.period()}, Checked: true}, a.gateReplicas(w.ctx))
+	wanted := wire.Admission{Slot: posting.Slot{Period: a.period()}, Checked: true}
+	admission := a.claim(w.ctx, post, wanted, a.honest(a.gateReplicas(w.ctx))) // accomplices sign unasked
 	pass := admission.Pass()
 	if !pass.Complete() {
 		w.Fatal("the gate has not admitted the post")
