@@ -36,7 +36,8 @@ type Hearing struct {
 	// Evaded says that the answer was an excuse, though a precedent compels the replica, or that
 	// the replica then hid the post from a reader.
 	Evaded bool
-	// Present says that it answered, or else answered pings as a member, both when it was summoned and when its time was up.
+	// Present says that it served, or else answered a ping as a member with a standing.
+	// If it was silent, it did so again when its time was up.
 	Present bool
 	// Took is the hearing's length by the juror's clock.
 	Took time.Duration
@@ -65,7 +66,7 @@ func (t *Trial) RestsOnExcuses() bool { return t.evaded > 0 }
 func (t *Trial) Hear(h Hearing) {
 	switch {
 	case t.Verdict != Open:
-	case h.Evaded && t.evaded < excusesAllowed:
+	case h.Evaded && h.Present && t.evaded < excusesAllowed:
 		t.evaded++
 	case h.Answered && !h.Evaded:
 		if t.answered++; t.answered == toAcquit {

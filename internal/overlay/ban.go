@@ -100,10 +100,11 @@ func (o *Overlay) Neighbours(p peerid.Peer) bool {
 	return e != nil && e.Peer == p && o.table.rank(o.self.Pos, place) < 2*jury.Ranks
 }
 
-// Present reports whether a peer answers a ping as a member.
+// Present reports whether a peer answers a ping as a member with a standing.
+// One that is cut off may know neither its jurors nor its fellows.
 func (o *Overlay) Present(ctx context.Context, p peerid.Peer) bool {
 	status, err := o.ping(ctx, p, probeTime)
-	return err == nil && status.Member
+	return err == nil && status.Member && status.Standing != standing.CutOff
 }
 
 // Jury returns the members that try a peer.

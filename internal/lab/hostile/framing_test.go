@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -50,4 +52,27 @@ func TestReadersThatLieHaveNobodyBanned(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The replica acts as one does that was restored from a backup which is older than its neighbours.
+func TestAReplicaThatIsCutOffIsNotBannedForItsExcuses(t *testing.T) {
+	simulate(t, 14, func(w *world) {
+		replicas := w.replicas(wordShard())
+		knowsNoJuror := on(wire.SummonMethod, func(c call[wire.Summons, wire.Return]) (wire.Return, error) {
+			return c.signed(&c.request, nil), nil
+		})
+		isCutOff := on(overlay.PingMethod, func(c call[overlay.Empty, overlay.Status]) (overlay.Status, error) {
+			status, err := c.honest()
+			status.Standing = standing.CutOff
+			return status, err
+		})
+		w.corrupt([]*device{replicas[0], replicas[1], w.writer})
+		w.corrupt(replicas[4:], []trick{knowsNoJuror, isCutOff})
+		w.start()
+		time.Sleep(due)
+		post := w.writer.agent.post(time.Now(), word)
+		if votes := w.votesOn(w.falseWrite(replicas[4], post, w.admit(post))); votes > 0 {
+			w.Errorf("%d jurors have voted against it", votes)
+		}
+	})
 }
