@@ -106,15 +106,14 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) {
 		stuck = max(stuck, lease.Patience) // the banned were within their juries' reach, so this is no cut to wait out
 	}
 	if l.weighProposals(s, heard, now, wall, stuck); s.confirmed != nil {
-		s.noteStuck(heard)
+		s.noteStuck(heard, now)
 		return
 	}
 	if state, ok := s.Renew(l.renewer, heard.copied, now, stuck); ok {
 		l.takeLease(s, state, now, wall)
 		return
 	}
-	// A restarted peer may need every fellow, and one of those can keep it copying for ever.
-	waitedOut := s.Rooted && !s.Proven && s.DoubtUntil == 0 && now-s.Since > 2*lease.Patience
+	waitedOut := l.waitedOut(s, now)
 	onlyOffers := false
 	if len(heard.offering) > 0 {
 		_, onlyOffers = s.Renew(l.renewer, slices.Concat(heard.copied, heard.offering), now, stuck)
@@ -127,7 +126,8 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) {
 		}
 		return
 	}
-	if s.noteStuck(heard); stuck >= lease.Patience && l.reform(s, heard, now, stuck) && (waitedOut || !heard.copying) {
+	s.noteStuck(heard, now)
+	if stuck >= lease.Patience && l.reform(s, heard, now, stuck) && (waitedOut || !heard.copying) {
 		l.handovers.urge(s)
 	}
 }
@@ -167,9 +167,15 @@ func (l *leasing) reform(s *stretch, heard hearing, now, stuck time.Duration) (t
 	return true
 }
 
-// noteStuck follows a failed renewal.
-func (s *stretch) noteStuck(h hearing) {
-	if s.stuck.IsZero() {
+// waitedOut reports whether a restarted peer has copied for long enough. It may need every fellow,
+// and one of those can keep it copying for ever.
+func (l *leasing) waitedOut(s *stretch, now time.Duration) bool {
+	return s.Rooted && !s.Proven && s.DoubtUntil == 0 && now-s.Since > 2*lease.Patience && !l.goesOnWithoutUs(s, now)
+}
+
+// noteStuck follows a failed renewal. Just after a start all fail, whoever is there.
+func (s *stretch) noteStuck(h hearing, now time.Duration) {
+	if s.stuck.IsZero() && now >= s.Since {
 		s.stuck = time.Now()
 	}
 	s.dissent.note(h)

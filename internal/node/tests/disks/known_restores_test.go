@@ -128,31 +128,30 @@ func anyFlag(w *World) error {
 }
 
 // The absentee remembers stamps that the restored disks lack, and cannot say that they lacked them before the outage.
-func TestKnownBugAPeerThatMissedThreeRestoresFlagsAnswersAfterAnOutage(t *testing.T) {
-	knownbug.InOneOf(t, 8, func(t *testing.T) (bug error) {
-		OverDays(t, 5, 1, func(_ *testing.T, c *Calendar) {
-			var putBack []func()
-			for _, p := range c.Peers[:3] {
-				putBack = append(putBack, copyFolders(p))
-			}
-			time.Sleep(2 * time.Minute) // until its fellows have later stamps on disk
-			c.SaveAllOverTheRing()
-			c.Kill(c.Peers[4])
-			time.Sleep(25 * time.Second)
-			for i, p := range c.Peers[:3] {
-				c.Kill(p)
-				putBack[i]()
-				c.Start(p)
-				c.ComesToShow(time.Minute, p, api.Storing)
-			}
-			time.Sleep(30 * time.Second)
-			c.KillAll([]*Peer{c.Peers[1], c.Peers[3]})
-			time.Sleep(time.Minute)
-			c.KillAll(c.Peers)
-			startAll(c, c.Peers)
-			time.Sleep(2 * time.Minute)
-			bug = flagsForADay(c)
-		})
-		return bug
+func TestAPeerThatMissedThreeRestoresFlagsNothingAfterAnOutage(t *testing.T) {
+	OverDays(t, 5, 1, func(t *testing.T, c *Calendar) {
+		var putBack []func()
+		for _, p := range c.Peers[:3] {
+			putBack = append(putBack, copyFolders(p))
+		}
+		time.Sleep(2 * time.Minute) // until its fellows have later stamps on disk
+		c.SaveAllOverTheRing()
+		c.Kill(c.Peers[4])
+		time.Sleep(25 * time.Second)
+		for i, p := range c.Peers[:3] {
+			c.Kill(p)
+			putBack[i]()
+			c.Start(p)
+			c.ComesToShow(time.Minute, p, api.Storing)
+		}
+		time.Sleep(30 * time.Second)
+		c.KillAll([]*Peer{c.Peers[1], c.Peers[3]})
+		time.Sleep(time.Minute)
+		c.KillAll(c.Peers)
+		startAll(c, c.Peers)
+		time.Sleep(2 * time.Minute)
+		if err := anyFlag(c.World); err != nil {
+			t.Error(err)
+		}
 	})
 }
