@@ -188,7 +188,8 @@ func (p *Peer) WithSigner(signer crypto.Signer) (Methods, error) {
 func (p *Peer) Addr() netip.AddrPort { return p.node.Addr() }
 
 // Shutdown is Close for a storing peer that may be one of many to stop. If its stop would leave answers partial, it first
-// runs on until the others can spare it, for 45 s at most or until ctx ends.
+// runs on until the others can spare it, for 45 s at most. If it has one of the last copies of some posts, it runs on
+// until others have copied those, which can take many minutes. It stops when ctx ends, in either case.
 func (p *Peer) Shutdown(ctx context.Context) error {
 	return errors.Join(p.closeGateway(), p.node.Shutdown(ctx))
 }

@@ -58,7 +58,9 @@ func checkAPIPort(ctx context.Context, dir, address string) error {
 }
 
 func folderInUse(dir string) error {
-	return fmt.Errorf("%s is in use by another peer or network\nIf that one is stopping, wait: it may run on for 45 s. Otherwise stop it, or name another folder with --dir", dir)
+	return fmt.Errorf("%s is in use by another peer or network\n"+
+		"If that one is stopping, wait: it runs on until the others can spare it. "+
+		"Otherwise stop it, or name another folder with --dir", dir)
 }
 
 // startPeer takes port 0 to mean the port of the last run while that is free, because that is

@@ -58,7 +58,7 @@ func (n *Node) Status(ctx context.Context) (api.Status, error) {
 		},
 		Network: fmt.Sprintf("%x", n.rules.ID()), Rate: formatRate(n.rules.Rate, n.rules.Period), Work: n.rules.Work,
 		Closed: n.rules.Closed,
-		Role:   role, Position: float64(self.Pos) / math.Exp2(64), Neighbours: o.Sizes().Members,
+		Role:   role, Position: fraction(self.Pos), Neighbours: o.Sizes().Members,
 		Outbox: n.cfg.Store.Count(store.Outbox), StoreBytes: n.cfg.Store.Bytes(),
 		Problems: append(n.problems(role, health, presence, broken), n.lossProblems(ctx)...),
 	}
@@ -69,6 +69,9 @@ func (n *Node) Status(ctx context.Context) (api.Status, error) {
 	status.Dropped -= stats.Drops[transport.DropLate]
 	return status, nil
 }
+
+// fraction returns a position as a part of the ring.
+func fraction(p ring.Position) float64 { return float64(p) / math.Exp2(64) }
 
 func (n *Node) problems(role api.Role, health replica.Health, presence overlay.Presence, broken error) []api.Problem {
 	o, problems := n.client.Overlay, []api.Problem{}
@@ -123,6 +126,13 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 	report(role == api.Storing && o.Thin(), "settling", "Peers that have left still count, so answers would be marked partial if another stopped now.",
 		"Stop no other peer until this has passed. "+
 			"That takes under a minute, unless over a third have left: then start more peers.")
+	if role == api.Storing {
+		short, is := n.replica.Shortage()
+		report(is, "short_of_copies",
+			fmt.Sprintf("Only %d of the %d replicas of the range from %.6f to %.6f have all of it. The others are copying it.",
+				short.Copies, short.Replicas, fraction(short.Lo), fraction(short.Hi)),
+			"Kill no peer, and remove no stopped peer's folder, until this has passed.")
+	}
 	report(role == api.Storing && o.Sizes().Members < 3, "too_few_peers", "The network has fewer than three storing peers, so posts stay pending, and after a restart answers are marked partial.",
 		"Start more peers with --join.")
 	report(health.DiskFull || n.cfg.Store.Full(), "disk_full", "The disk is full, so the peer takes no new posts or postings, and shows no profile that it has not seen before.", "Free some space, or raise --max-disk.")

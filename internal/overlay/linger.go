@@ -2,45 +2,61 @@ package overlay
 
 import (
 	"context"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/async"
-	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/standing"
 )
 
-// Linger returns once the network can bear this peer's stop, or will not be helped by waiting. sets gives
-// the replica sets that still count on the peer.
-func (o *Overlay) Linger(ctx context.Context, sets func() [][]peerid.Peer) {
-	ctx, cancel := context.WithTimeout(ctx, standing.StopPatience)
-	defer cancel()
-	since := o.clock.Now().UnixMilli()
+// Linger returns once the network can bear this peer's stop, or will not be helped by waiting.
+func (o *Overlay) Linger(ctx context.Context, duties func() standing.Duties) {
+	since, deadline := o.clock.Now().UnixMilli(), time.Now().Add(standing.StopPatience)
+	announced := map[standing.Verdict]bool{}
+	lastCopies := false
 	// Once it has begun to wait, one round of late answers does not end that.
-	for round, last := 0, standing.InVain; ; round++ {
-		f := o.beginFarewell(since, sets())
-		if f == nil {
+	for last := standing.InVain; time.Now().Before(deadline); {
+		verdict := standing.InVain
+		if f := o.beginFarewell(since, duties(), standing.Split); f != nil {
+			verdict = o.takeFarewell(ctx, f)
+			lastCopies = f.HasLastCopies()
+		}
+		if verdict == standing.Spared {
 			return
 		}
-		verdict := o.takeFarewell(ctx, f)
-		if verdict == standing.Spared || verdict == standing.InVain && last == standing.InVain {
-			return
+		// Nor does a short cut end a wait for copies.
+		if verdict == standing.InVain && last == standing.InVain && (!lastCopies || !announced[standing.Holding]) {
+			break
 		}
-		if last = verdict; round == 0 {
-			o.log.Info("other peers have just stopped, so this one runs on until the rest can spare it", "at_most", standing.StopPatience)
+		if reason := reasonsToRunOn[verdict]; reason != "" && !announced[verdict] {
+			o.log.Info(reason)
 		}
-		if !async.Sleep(ctx, o.patience()) {
-			return
+		last, announced[verdict] = verdict, true
+		pause := o.patience()
+		if verdict == standing.Holding {
+			pause, deadline = briskRound, time.Now().Add(standing.StopPatience)
 		}
+		if !async.Sleep(ctx, pause) {
+			break
+		}
+	}
+	if lastCopies {
+		o.log.Warn("this peer stops with one of the last copies of some posts, so keep its folder and start it again")
 	}
 }
 
-// beginFarewell returns nil if the peer has no Whole network to care for.
-func (o *Overlay) beginFarewell(since int64, sets [][]peerid.Peer) *standing.Farewell {
+var reasonsToRunOn = map[standing.Verdict]string{
+	standing.Needed:  "other peers have just stopped, so this one runs on until the rest can spare it",
+	standing.Holding: "this peer has one of the last copies of some posts, so it runs on until others have copied them",
+}
+
+// beginFarewell returns nil unless the peer is a member with at least some level.
+func (o *Overlay) beginFarewell(since int64, duties standing.Duties, least standing.Level) *standing.Farewell {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if !o.own.member || o.level() != standing.Whole {
+	if !o.own.member || o.level() < least {
 		return nil
 	}
-	return o.baseline().BeginFarewell(since, sets, o.now(), o.rng)
+	return o.baseline().BeginFarewell(since, duties, o.now(), o.rng)
 }
 
 // takeFarewell asks for votes until the peer is spared, or all have had their time.

@@ -94,7 +94,7 @@ func (o *Overlay) leaveOnceSpared() {
 // A whole census would not get out through a thin link in time.
 func (o *Overlay) allStay(fellows []peerid.Peer) bool {
 	since := o.clock.Now().UnixMilli()
-	if o.beginFarewell(since, nil) == nil {
+	if o.beginFarewell(since, standing.Duties{}, standing.Whole) == nil {
 		return false
 	}
 	stays := make([]bool, len(fellows))

@@ -13,8 +13,9 @@ import (
 
 // To the others a stop is the same as a cut, and they bear only so many at a time. So a peer whose stop would be one too
 // many runs on until they have dropped those before it. That changes no rule, since a peer may run for as long as it likes.
+// Nor does it leave with one of a range's last copies, however long the others take to copy that.
 
-// StopPatience bounds that wait. It outlasts an eviction, and the votes that the evicted were last given.
+// StopPatience bounds the wait for drops. It outlasts an eviction, and the votes that the evicted were last given.
 const StopPatience = 5 * Term / 2
 
 // floorShare is the least part of a network that is still Whole without a fifth of that network.
@@ -41,15 +42,25 @@ func (b *baseline) live() (n int) {
 	return n
 }
 
+// Duties are what the others count on a peer for.
+type Duties struct {
+	// Sets are those of which it is a member, and that some peer has yet to retire.
+	Sets [][]peerid.Peer
+	// Copies has, for each range that it holds, the others that are known to hold all of it.
+	Copies [][]peerid.ID
+}
+
 // Farewell is a census by which a stopping peer finds out whether the others can spare it.
 type Farewell struct {
 	// Census has the peer among its silent voters, and likewise those who began to stop before it.
 	*Census
 	self Member
 	// since is when it began to stop.
-	since int64
-	// sets are those of which it is a member, and that some peer has yet to retire.
-	sets [][]peerid.Peer
+	since  int64
+	level  Level
+	duties Duties
+	// members has the voters that are in the table.
+	members map[peerid.ID]bool
 	// peak is the table's, and stopping has the voters that are stopping too.
 	peak     int
 	stopping map[peerid.ID]bool
@@ -58,24 +69,26 @@ type Farewell struct {
 }
 
 // BeginFarewell notes that the peer has been stopping since a Unix time in milliseconds, and asks the members of its sets first.
-func (s *State) BeginFarewell(since int64, sets [][]peerid.Peer, now Time, rng *rand.Rand) *Farewell {
+func (s *State) BeginFarewell(since int64, duties Duties, now Time, rng *rand.Rand) *Farewell {
 	s.stopping = since
 	listed, _ := s.listed()
 	counted, _ := s.size()
 	c := &Census{began: now, lead: doubtLead, sparse: s.arc.From != s.arc.To, listed: listed, counted: counted, sketch: s.sketch()}
-	s.draw(c, slices.Concat(sets...), fullSample, rng)
-	own := cmp.Or(s.find(s.self), &seat{})
+	s.draw(c, slices.Concat(duties.Sets...), fullSample, rng)
+	own, members := cmp.Or(s.find(s.self), &seat{}), map[peerid.ID]bool{}
 	for i := range c.voters {
 		// A newcomer has just seated everyone, and knows only of those who came after it that they are new.
 		v := &c.voters[i]
 		v.spared, v.fresh = v.gone, v.fresh && s.find(v.Member).cameAt > own.cameAt
+		members[v.ID] = members[v.ID] || s.find(v.Member).live
 	}
 	if own.listed {
 		c.voters, c.opening = slices.Insert(c.voters, 0, voter{Member: s.self, counts: own.counts, spared: true}), c.opening+1
 	}
 	c.opening = max(c.opening, quickSample)
+	level, _ := s.At(now.Elapsed)
 	return &Farewell{
-		Census: c, self: s.self, since: since, sets: sets,
+		Census: c, self: s.self, since: since, level: level, duties: duties, members: members,
 		peak: s.peak.with(s.live(), now).members, stopping: map[peerid.ID]bool{}, earlier: s.quietSinceLatestCame(),
 	}
 }
@@ -121,22 +134,67 @@ const (
 	Needed
 	// InVain says that it should not wait for that.
 	InVain
+	// Holding says that it has one of a range's last copies, which members that stay can take over.
+	Holding
 )
 
 // Decided reports whether a sample shows the peer spared. In a small network any one voter may have more to say.
 func (f *Farewell) Decided() bool {
-	return f.shows(f.Answers(), f.asked) && judge(f.Answers(), f.peakShare()) == Whole && f.bearable()
+	return f.shows(f.Answers(), f.asked) && judge(f.Answers(), f.peakShare()) == Whole &&
+		f.bearable() && !f.HasLastCopies()
 }
 
 // Verdict judges by the votes so far.
+func (f *Farewell) Verdict() Verdict {
+	switch {
+	case f.mustHandOn():
+		return Holding
+	case f.level != Whole:
+		return InVain
+	default:
+		return f.verdictOnSeat()
+	}
+}
+
+func (f *Farewell) stays(v *voter) bool { return v.heard && !f.stopping[v.ID] }
+
+// running counts those who have answered, stopping or not, and this peer.
+func (f *Farewell) running() int { return f.others(f.stays) + len(f.stopping) + 1 }
+
+// HasLastCopies reports whether fewer than a quorum of whole copies of some range will outlast this peer's.
+func (f *Farewell) HasLastCopies() bool {
+	short := func(holders []peerid.ID) bool { return f.outlasting(holders) < ring.Quorum }
+	return slices.ContainsFunc(f.duties.Copies, short)
+}
+
+func (f *Farewell) outlasting(holders []peerid.ID) int {
+	return f.others(func(v *voter) bool { return v.heard && slices.Contains(holders, v.ID) })
+}
+
+// mustHandOn reports whether some range is short of copies without this peer, and a member that stays could make one.
+// Under floorShare the whole network may be stopping, and each wait takes its baseline further down.
+// Only the very last copy waits then.
+func (f *Farewell) mustHandOn() bool {
+	needed := ring.Quorum
+	if !reaches(floorShare, f.running(), f.peakShare()) {
+		needed = 1
+	}
+	return judge(f.running(), f.asked) != CutOff && slices.ContainsFunc(f.duties.Copies, func(holders []peerid.ID) bool {
+		takes := func(v *voter) bool {
+			return f.stays(v) && f.members[v.ID] && v.Level != CutOff && !slices.Contains(holders, v.ID)
+		}
+		return f.outlasting(holders) < needed && f.others(takes) > 0
+	})
+}
+
+// verdictOnSeat judges whether the others can do without the peer's votes.
 //
 // The first stops of a whole network look like those of a part, and its baseline must not follow them down to the last few.
 // Any four in five that return must be a Whole share of it.
 // So it is helped down to floorShare of its peak, and no further.
-func (f *Farewell) Verdict() Verdict {
+func (f *Farewell) verdictOnSeat() Verdict {
 	peak := f.peakShare()
-	staying := f.others(func(v *voter) bool { return v.heard && !f.stopping[v.ID] })
-	running := staying + len(f.stopping) + 1
+	staying, running := f.others(f.stays), f.running()
 	// A small network bears two silent members, but cannot drop them. That stops it only if it goes on replacing machines.
 	replacing := f.others(func(v *voter) bool { return !v.heard && f.earlier[v.ID] }) > 0
 	jams := replacing && !spares(f.Answers(), f.asked) && spares(running, f.asked)
@@ -168,7 +226,7 @@ func (f *Farewell) peakShare() int { return f.peak * f.asked / max(f.listed, 1) 
 // bearable reports whether the others will be Whole without the peer, and each of its sets will have a majority.
 func (f *Farewell) bearable() bool {
 	heard := f.Heard()
-	for _, set := range f.sets {
+	for _, set := range f.duties.Sets {
 		left := 0
 		for _, p := range set {
 			left += btoi(slices.ContainsFunc(heard, func(v peerid.Peer) bool { return v.ID == p.ID }))

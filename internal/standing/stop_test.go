@@ -8,8 +8,8 @@ import (
 )
 
 // farewell has a peer that began to stop at some moment ask its voters in their order of joining.
-func (w *world) farewell(p *peer, since int64, sets ...[]peerid.Peer) Verdict {
-	f := p.BeginFarewell(since, sets, w.now, w.rng)
+func (w *world) farewell(p *peer, since int64, copies ...[]peerid.ID) Verdict {
+	f := p.BeginFarewell(since, Duties{Copies: copies}, w.now, w.rng)
 	for len(f.Next()) > 0 {
 		for _, q := range w.peers {
 			if q != p && w.reaches(p, q) && !f.Decided() {
@@ -90,5 +90,35 @@ func TestAStopWaitsForVotersThatHaveYetToSeatANewcomer(t *testing.T) {
 	w.run(StopPatience)
 	if got := w.farewell(p, 1); got != Spared {
 		t.Errorf("later: verdict %d", got)
+	}
+}
+
+func TestWhoWaitsForItsCopyToBeTakenOver(t *testing.T) {
+	for name, c := range map[string]struct {
+		size, holders, stoppedBefore, stoppingAfter int
+		holds                                       bool
+	}{
+		"three other copies":                 {size: 12, holders: 3},
+		"two other copies":                   {size: 12, holders: 2, holds: true},
+		"one of three began to stop earlier": {size: 12, holders: 3, stoppedBefore: 1, holds: true},
+		"one of three began to stop later":   {size: 12, holders: 3, stoppingAfter: 1},
+		"every member has a copy":            {size: 3, holders: 2},
+		"nobody stays":                       {size: 12, holders: 2, stoppingAfter: 11},
+	} {
+		w := newWorld(t, c.size, 1)
+		others := w.peers[1:]
+		var holders []peerid.ID
+		for _, q := range others[:c.holders] {
+			holders = append(holders, q.self.ID)
+		}
+		for _, q := range others[:c.stoppedBefore] {
+			q.stopping = 1
+		}
+		for _, q := range others[:c.stoppingAfter] {
+			q.stopping = 3
+		}
+		if got := w.farewell(w.peers[0], 2, holders); (got == Holding) != c.holds {
+			t.Errorf("%s: verdict %d", name, got)
+		}
 	}
 }

@@ -1,0 +1,61 @@
+package cuts_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+)
+
+// withALargeRange runs a test among sixteen peers, of which seven hold a range that takes minutes to copy.
+// It then checks that the peers which are left find all of that range, with no flag.
+func withALargeRange(t *testing.T, test func(c *Calendar, holders []*Peer)) {
+	Long(t)
+	OverDays(t, 16, 0, func(t *testing.T, c *Calendar) {
+		ranked := c.RankedAt("ferry")
+		elsewhere := func(word string) bool { return c.RankedAt(word)[0] != ranked[0] }
+		words := slices.DeleteFunc(Numbered("w", 4000), elsewhere)[:60]
+		posts := saveBulk(c.World, 100, func(int) []string { return words })
+		c.RestartWith(c.Peers, 8*time.Second, func(cfg *node.Config) { cfg.UploadBitsPerSecond = 200_000 })
+		time.Sleep(30 * time.Second)
+
+		test(c, ranked[:7])
+
+		time.Sleep(time.Minute)
+		for _, word := range words {
+			answer := Must(ranked[15].Search(c.Ctx, api.Request{Query: word, Limit: 1}))
+			if time.Sleep(time.Second); answer.Partial || len(answer.Results) == 0 {
+				t.Fatalf("%s finds %d posts, partial %t", word, len(answer.Results), answer.Partial)
+			}
+		}
+		whole := func(p *Peer) bool { return p.Up && Must(p.Status(c.Ctx)).Postings >= len(posts)*len(words) }
+		if copies := quorum.Count(c.Peers, whole); copies < ring.Quorum {
+			t.Errorf("%d peers have the whole range", copies)
+		}
+	})
+}
+
+func TestStoppingEveryHolderOfALargeRangeLosesNothing(t *testing.T) {
+	for _, together := range []bool{false, true} {
+		t.Run(fmt.Sprint("together ", together), func(t *testing.T) {
+			withALargeRange(t, func(c *Calendar, holders []*Peer) { shutDown(c.World, holders, together) })
+		})
+	}
+}
+
+// A killed peer cannot wait, so status must make its operator do so.
+func TestKillingEveryHolderOfALargeRangeAsStatusAllowsLosesNothing(t *testing.T) {
+	withALargeRange(t, func(c *Calendar, holders []*Peer) {
+		for _, p := range holders {
+			c.ComesToShow(20*time.Minute, p, api.Storing)
+			c.Kill(p)
+			time.Sleep(20 * time.Second)
+		}
+	})
+}
