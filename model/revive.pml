@@ -1,8 +1,9 @@
 /*
- * Members join, and lose their baselines, in any order. A former member searches through everyone
- * that it remembers, one answer at a time, and may then take those that it found for its baseline.
+ * Members join, and lose their baselines, in any order. A member or a former one searches through everyone that it
+ * remembers, one answer at a time. A member may then give up its baseline, and a former one take those that it found for one.
  *
  * Property: when it does, nobody has a baseline of the old network, and all who have taken one have the same.
+ * And while all answer, some peer can always take one of those steps, until one has taken a baseline.
  * From there standing.pml applies. Groups are bit masks. -DWITHOUT=RULE takes one rule out, and the property must then fail.
  */
 
@@ -11,6 +12,7 @@
 #define ALL_BLANK    3
 #define KNOWN_BY_ALL 4
 #define ASK_TWICE    5
+#define ANY_MAY_FORGO 6
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -92,8 +94,36 @@ end:	do
 	od
 }
 
+#define follow(mask) ((mask) | (has(mask, 0) -> knows[0] : 0) | (has(mask, 1) -> knows[1] : 0) | \
+	(has(mask, 2) -> knows[2] : 0) | (has(mask, 3) -> knows[3] : 0))
+
+/* At any moment the members may turn out to be stuck. Giving up a baseline is then one of the losses above. */
+proctype deadlock() {
+	byte finds[PEERS], j, k;
+	bool step, led;
+end:	do
+	:: d_step {
+		searcher == PEERS ->
+		for (j : 0 .. PEERS - 1) {
+			finds[j] = one(j);
+			for (k : 1 .. PEERS) { finds[j] = follow(finds[j]) }
+		}
+		for (j : 0 .. PEERS - 1) {
+			led = true;
+			for (k : 0 .. PEERS - 1) { led = led && (!has(finds[j], k) || has(finds[k], j)) }
+			step = step || has(members, j) && (rule(ANY_MAY_FORGO) || (finds[j] & former) != 0) ||
+				has(former, j) && (finds[j] & members) == 0 && led
+		}
+		assert(step);
+		for (j : 0 .. PEERS - 1) { finds[j] = 0 }
+		j = 0; k = 0; step = false; led = false
+	}
+	od
+}
+
 init {
 	atomic {
+		run deadlock();
 		for (i : 0 .. PEERS - 1) { knows[i] = (has(members, i) -> one(next(i)) : 0); run peer(i) }
 		i = 0
 	}

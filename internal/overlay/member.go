@@ -220,8 +220,7 @@ func (o *Overlay) move(addr netip.AddrPort) {
 	} else {
 		o.resign()
 		o.self = next
-		o.table = newTable(o.self.Pos)
-		o.startStanding(standing.New(o.self, o.now()))
+		o.replaceBaseline(standing.New(o.self, o.now()))
 		clear(o.pending)
 		o.tableChanged()
 	}

@@ -135,7 +135,7 @@ func (o *Overlay) start() error {
 	}
 	o.mu.Lock()
 	o.self = o.place(peerid.Peer{ID: o.id, Addr: o.cfg.Advertise})
-	o.table, o.revival.levelAt = newTable(o.self.Pos), o.clock.Running()
+	o.table, o.revival = newTable(o.self.Pos), newRevival()
 	o.restart.seedsMet = len(o.cfg.Seeds) == 0 && o.cfg.LookUpSeeds == nil
 	o.startStanding(standing.New(o.self, o.now()))
 	if o.cfg.Advertise.IsValid() {

@@ -92,8 +92,8 @@ func (r *rounds) run(ctx context.Context) time.Duration {
 		}
 		return backoff(firstRetry, lastRetry, r.failures-1) / time.Duration(1+2*btoi(r.offline))
 	}
-	r.failures, r.revival.adopted, r.revival.levelAt = 0, false, r.clock.Running()
-	r.revival.unheard, r.revival.retired = nil, nil
+	r.failures = 0
+	r.revival.noteLevel(state.Borrows())
 	r.count++
 	members := len(r.table.live)
 	if members > r.members+r.members/4+1 || unsettled {
@@ -113,9 +113,12 @@ func (r *rounds) run(ctx context.Context) time.Duration {
 	if r.brisk == 1 || r.count%revisitEvery == 0 {
 		r.tasks.TryGo(r.revisit)
 	}
-	_, left := state.At(r.clock.Elapsed())
+	level, left := state.At(r.clock.Elapsed())
 	r.mu.Unlock()
 
+	if level != standing.Whole {
+		r.revive(ctx)
+	}
 	ctx, cancel := context.WithTimeout(ctx, roundTime)
 	defer cancel()
 	r.resize(ctx)
@@ -198,7 +201,7 @@ func (r *rounds) check(ctx context.Context, merged bool) (unsettled bool) {
 
 // act follows up a census.
 func (o *Overlay) act(out standing.Outcome, buried, merged bool) (unsettled bool) {
-	o.revival.baseless = out.Baseless
+	o.revival.due = o.revival.due || out.Deadlocked
 	if out.Refused && !merged {
 		o.forgotten()
 	}

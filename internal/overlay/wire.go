@@ -199,6 +199,10 @@ type Past struct {
 	// Blank says that it has no baseline either, but for one that a search has just given it.
 	Blank bool          `cbor:"3,keyasint,omitzero"`
 	Known []peerid.Peer `cbor:"4,keyasint,omitzero"`
+	// Addr is where it is now. The rest is as in standing.Past.
+	Addr     netip.AddrPort `cbor:"5,keyasint,omitzero"`
+	Adopted  int            `cbor:"6,keyasint,omitzero"`
+	Retiring bool           `cbor:"7,keyasint,omitzero"`
 }
 
 // Reach asks a peer to have others knock at the sender's address.

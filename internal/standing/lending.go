@@ -62,6 +62,8 @@ func (c *Census) leftBehind() bool {
 	// A short peer can never catch up by itself, so it does not wait for those who are left behind with it.
 	whole := c.others(func(v *voter) bool { return c.canLend(v) && v.Level == Whole })
 	stranded := c.short() && c.lately != Whole && 2*whole > enrolled
+	// Nor can one that is cut off though all answer. A single Whole voter rules out a revival, and so must do as a lender.
+	stranded = stranded || c.lately == CutOff && whole > 0 && c.allAnswered()
 	return c.over && !c.sparse && (ahead > 0 && 10*ahead >= 9*enrolled || stranded)
 }
 

@@ -1,12 +1,8 @@
 package standing
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
-
-	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 // Seventeen of 30 are left. One of them has yet to drop two earlier losses,
@@ -44,28 +40,13 @@ func TestSleepersThatWakeIntoANarrowSplitKeepTheirBaseline(t *testing.T) {
 }
 
 // Each sleeper wakes with the baseline that it had when it fell asleep, which is longer than the last one.
-// About one morning in twenty-five ends with peers cut off.
-func TestKnownBugSleepersThatWakeInSomeOrdersStayCutOff(t *testing.T) {
-	const nights = 200
-	stuck := 0
-	for seed := range uint64(nights) {
+// About one morning in twenty-five leaves all without a level, and needs a revival.
+func TestSleepersThatWakeInAnyOrderBecomeOneNetwork(t *testing.T) {
+	for seed := range uint64(200) {
 		w := newWorld(t, 12, seed)
 		w.sleepAndWakeInTurn()
-		if slices.ContainsFunc(w.peers, func(p *peer) bool { return w.level(p) == CutOff }) {
-			stuck++
-		} else {
-			w.expectOneNetwork()
-		}
+		w.expectOneNetwork()
 	}
-	if stuck > nights/10 {
-		t.Errorf("%d of %d mornings end with peers cut off", stuck, nights)
-	}
-	knownbug.Always(t, func() error {
-		if stuck > 0 {
-			return fmt.Errorf("%d mornings end with peers cut off", stuck)
-		}
-		return nil
-	})
 }
 
 func (w *world) sleepAndWakeInTurn() {

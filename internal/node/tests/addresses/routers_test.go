@@ -21,6 +21,7 @@ type gateway struct {
 	local   net.Addr
 	arrived chan datagram
 	closed  chan struct{}
+	readers sync.WaitGroup
 
 	mu sync.Mutex
 	// source gives the host that a destination sees the socket as.
@@ -48,7 +49,7 @@ func newGateway(cfg *node.Config, source func(netip.AddrPort) *simnet.Host, host
 func (g *gateway) listen(host *simnet.Host) {
 	conn := host.Listen()
 	g.open[host] = conn
-	go func() {
+	g.readers.Go(func() {
 		for buf := make([]byte, 2000); ; {
 			n, from, err := conn.ReadFromUDPAddrPort(buf)
 			if err != nil {
@@ -59,7 +60,7 @@ func (g *gateway) listen(host *simnet.Host) {
 			case <-g.closed:
 			}
 		}
-	}()
+	})
 }
 
 func (g *gateway) ReadFromUDPAddrPort(buf []byte) (int, netip.AddrPort, error) {
@@ -101,6 +102,7 @@ func (g *gateway) Close() error {
 	}
 	g.open = nil
 	close(g.closed)
+	g.readers.Wait()
 	return nil
 }
 

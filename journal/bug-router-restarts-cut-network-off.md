@@ -1,0 +1,31 @@
+# Routers that restarted with new addresses left a network down
+
+**Found by** an independent, model-run test of links. The project's own tests had found the same end for twelve sleepers, in about one morning of twenty.
+
+**How it showed.** The routers of three of five members restarted in new subnets. Two minutes later strangers reached every member, but all said `cut_off` for good.
+In virtual time two movers of five did the same, and four of nine left a split that nothing ended.
+
+**Causes.**
+
+1. A mover with no open port resigned. When it passed the test again it was no member, so it took its new place at once, and lost its baseline.
+2. The rule for starting again applied only if some peer had no baseline at all, or all borrowed. Peers that all had baselines, and no level by any of them, waited for ever.
+3. A search called movers at their old addresses. Where those calls were forwarded it succeeded, and the searcher then adopted seats that nobody had. It never searched again.
+4. Voters still missed a mover at its old seat, so it took itself for evicted. The votes of such peers make nobody whole under 75%, so seating two of them cost three of five their level.
+
+**Fix.** One rule, in `standing/revive.go`, replaces the three triggers: once everybody whom anybody knows has answered for 21 s that it is stuck, each gives up its baseline. So does one whose adopted baseline gives no level.
+An answer says where its peer is now, and passes on where others have searched from. A peer with a baseline no longer waits for fellows from its start that it has since dropped.
+A revived peer keeps the members that it had lost, since a roll call needs them. A mover counts as a newcomer at its new place. A peer that is cut off though all answer borrows from a single whole voter, who would otherwise only block the revival.
+
+**What failed.**
+
+- Letting a resigned mover take its turn like a member was the first idea, and was not built. Its old seat is missing, so with a majority of those nobody is whole, and no turn ever comes.
+- The first form began its 21 s anew whenever a peer gave up between the two passes of a search. Five peers then took 100 s.
+- Sharing the transport's forwardings did not do: behind a NAT that changes ports, those lead nowhere for anyone else.
+- With only the cut off counted as stuck, four movers of nine stayed split.
+
+**Cost.** A revival is a break, and stops the writes of a split network for some seconds. A member that fails just then keeps the network down until it is back or retired.
+In ten runs of each of eight cases, all answers were whole 10 to 68 s after the movers were reachable.
+
+**What is left.** `orphaned`, `tableIsEveryone`, `leftBehind` and `isLatest` stay. Each gives a level while some members are silent, which this rule never does.
+
+**Tests.** `TestANetworkComesBackAfterRoutersRestartWithNewAddresses`, `TestSleepersThatWakeInAnyOrderBecomeOneNetwork`, `TestWhatASearchCallsFor`, `TestARevivalForgetsNoAbsentee` and `model/revive.pml`.
