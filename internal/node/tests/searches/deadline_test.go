@@ -1,10 +1,12 @@
 package searches_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/standing"
 )
@@ -25,19 +27,41 @@ func TestASearchThatGetsNowhereLeavesRoomForLateTimers(t *testing.T) {
 
 func TestSearchesEndSoonerInASplitNetwork(t *testing.T) {
 	InWorld(t, 20, 1000, func(t *testing.T, w *World) {
-		time.Sleep(standing.Term) // a bare majority is a side only once all have the same baseline
-		for _, p := range w.Peers[11:] {
-			w.Kill(p)
-		}
-		reader := w.Peers[0]
-		w.Eventually("the reader finds the network split", func() bool { return reader.Client().Overlay.Standing().Level == standing.Split })
-		for _, p := range w.Peers[1:] {
-			w.Kill(p)
-		}
-		start := time.Now()
-		answer := Must(reader.Search(w.Ctx, api.Request{Query: "lighthouse"}))
-		if took := time.Since(start); !answer.Partial || took > 1200*time.Millisecond {
-			t.Fatalf("partial %v after %v of virtual time", answer.Partial, took)
+		time.Sleep(standing.Term)
+		if err := searchAfterNineOfTwentyDie(w); err != nil {
+			t.Error(err)
 		}
 	})
+}
+
+// Seconds after the founding, baselines have 15 to 20 members. Silent newcomers count against a side,
+// and those that answer do not count for it.
+func TestKnownBugElevenSurvivorsOfAYoungTwentyAreCutOff(t *testing.T) {
+	knownbug.InOneOf(t, 30, func(t *testing.T) (bug error) {
+		InWorld(t, 20, 1000, func(_ *testing.T, w *World) { bug = searchAfterNineOfTwentyDie(w) })
+		return bug
+	})
+}
+
+// searchAfterNineOfTwentyDie returns an error if the reader never finds its majority.
+func searchAfterNineOfTwentyDie(w *World) error {
+	for _, p := range w.Peers[11:] {
+		w.Kill(p)
+	}
+	reader := w.Peers[0]
+	for began := time.Now(); reader.Client().Overlay.Standing().Level != standing.Split; {
+		if time.Since(began) > 2*time.Minute {
+			return errors.New("the reader never finds the network split")
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+	for _, p := range w.Peers[1:] {
+		w.Kill(p)
+	}
+	start := time.Now()
+	answer := Must(reader.Search(w.Ctx, api.Request{Query: "lighthouse"}))
+	if took := time.Since(start); !answer.Partial || took > 1200*time.Millisecond {
+		w.T.Fatalf("partial %v after %v of virtual time", answer.Partial, took)
+	}
+	return nil
 }
