@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -59,18 +58,15 @@ func TestARestartWhileThreeOfFiveChangeSubnetsLeavesNoFlag(t *testing.T) {
 }
 
 // Just after a mover has left its seat, a death leaves four of six seats, and some of those borrow.
-func TestKnownBugADeathWhileThreeOfFiveChangeSubnetsFlagsAnswers(t *testing.T) {
-	var after time.Duration
-	knownbug.InOneOf(t, 90, func(t *testing.T) (bug error) {
-		after = after%time.Minute + 20*time.Second
-		afterThreeOfFiveChangeSubnets(t, after, func(t *testing.T, w *World) {
-			w.Kill(w.Peers[1])
-			bug = w.Recovers(w.Peers[0])
-			w.Start(w.Peers[1])
-			if err := w.Recovers(w.Peers[0]); err != nil {
-				t.Errorf("with all five running: %v", err)
-			}
-		})
-		return bug
+func TestADeathWhileThreeOfFiveChangeSubnetsLeavesNoFlag(t *testing.T) {
+	whileThreeOfFiveChangeSubnets(t, func(t *testing.T, w *World) {
+		w.Kill(w.Peers[1])
+		if err := w.Recovers(w.Peers[0]); err != nil {
+			t.Error(err)
+		}
+		w.Start(w.Peers[1])
+		if err := w.Recovers(w.Peers[0]); err != nil {
+			t.Errorf("with all five running: %v", err)
+		}
 	})
 }
