@@ -3,6 +3,8 @@ package standing
 import (
 	"bytes"
 	"slices"
+
+	"github.com/murmur-search/murmur/internal/ring"
 )
 
 // yields reports whether the peer's baseline must give way to another. Two sides that have dropped each other are both Split
@@ -23,4 +25,23 @@ func (c *Census) yields() bool {
 	}
 	byKey := func(a, b voter) int { return bytes.Compare(a.ID[:], b.ID[:]) }
 	return byKey(slices.MinFunc(theirs, byKey), slices.MinFunc(ours, byKey)) < 0
+}
+
+// yieldToSuccessors gives up a baseline from before those of the two who answer, as an old disk has. They would take
+// its longer list for news, and so have no level to lend. Each has enrolled since this peer was last Whole, and
+// counts just the three. Without those dates, theirs could be the old disks.
+func (s *State) yieldToSuccessors(c *Census) {
+	heard := c.Heard()
+	size := len(heard) + 1
+	sketch := s.sketchOf(func(st *seat) bool { return st.ID == s.self.ID || slices.Contains(heard, st.Peer) })
+	succeeds := func(v *voter) bool {
+		return v.Enrolled > s.wholeAt.Unix && v.seats() && !v.counts && !v.Returning &&
+			int(v.Listed) == size && int(v.Counted) == size && v.Sketch == sketch
+	}
+	if size != ring.Quorum || c.others(succeeds) < len(heard) {
+		return
+	}
+	s.enrol(0)
+	s.Break()
+	s.returning, s.surplus = true, max(c.listed-c.struck-size, 0)
 }

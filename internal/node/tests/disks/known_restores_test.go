@@ -2,6 +2,7 @@ package disks_test
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -55,26 +56,28 @@ func restoreAfterTwoReplacements(c *Calendar) (stands func() bool) {
 	return func() bool { return restored.Client().Overlay.Standing().Level != standing.CutOff }
 }
 
-// With these keys the newcomers still count the replaced members too.
-func TestKnownBugARestoreAfterTwoReplacementsCutsOffAllThree(t *testing.T) {
-	knownbug.InOneOf(t, 8, func(t *testing.T) (bug error) {
-		OverDays(t, 3, 0, func(_ *testing.T, c *Calendar) {
-			stands := restoreAfterTwoReplacements(c)
-			time.Sleep(5 * time.Minute)
-			if !stands() && Must(c.Peers[4].Publish(c.Ctx, api.Draft{Text: "storm"})).State != api.Saved {
-				bug = errors.New("nothing is saved after five minutes, though all three run")
-			}
-			c.Retire(c.Peers[2:], c.Peers[:2])
-			c.Eventually("a retirement ends that", stands)
+// The restored peer lists five members, and the other two must not go on taking that for news.
+func TestARestoreAfterTwoReplacementsLeavesAllThreeSaving(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			OverDays(t, 3, seed, func(t *testing.T, c *Calendar) {
+				stands := restoreAfterTwoReplacements(c)
+				if time.Sleep(30 * time.Second); !stands() {
+					t.Error("it is cut off for 30 s, though every member answers")
+				}
+				time.Sleep(90 * time.Second)
+				if !stands() || Must(c.Peers[4].Publish(c.Ctx, api.Draft{Text: "storm"})).State != api.Saved {
+					t.Error("nothing is saved after two minutes, though all three run")
+				}
+			})
 		})
-		return bug
-	})
+	}
 }
 
 // It has lost most of its baseline, and borrows only once the others have been ahead of it for longer than any standing lasts.
 func TestKnownBugAPeerRestoredFromBeforeMostReplacementsIsCutOffForLong(t *testing.T) {
 	knownbug.InOneOf(t, 8, func(t *testing.T) (bug error) {
-		OverDays(t, 3, 1, func(_ *testing.T, c *Calendar) {
+		OverDays(t, 4, 1, func(_ *testing.T, c *Calendar) {
 			stands := restoreAfterTwoReplacements(c)
 			time.Sleep(30 * time.Second)
 			if !stands() {
