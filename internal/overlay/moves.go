@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
@@ -35,6 +36,8 @@ type moves struct {
 	// doubtful are members, as listed, whose calls are forwarded. Each may be a copy that has yet to find that out,
 	// so its votes count as a doubled peer's until this peer has been Whole with one.
 	doubtful []peerid.Peer
+	// ports are those at which members whose calls are forwarded say that anyone can reach them.
+	ports map[peerid.ID]uint16
 	// witnesses is how many answered the last census, and so could say where this peer is.
 	witnesses int
 }
@@ -88,18 +91,31 @@ func (o *Overlay) askWhere(p peerid.Peer) (spares bool) {
 	defer o.mu.Unlock()
 	o.observe(p, rep.Observed)
 	o.follow(p, delivery{})
+	o.notePort(p.ID, rep.Port)
 	for _, mover := range rep.Movers[:min(len(rep.Movers), maxMovers)] {
 		o.follow(mover, delivery{})
 	}
 	return rep.Spares
 }
 
+// notePort keeps a port for as long as its member's calls are forwarded.
+func (o *Overlay) notePort(id peerid.ID, port uint16) {
+	kept := map[peerid.ID]uint16{}
+	for _, f := range o.ep.Forwardings() {
+		if kept[f.Old.ID] = o.moves.ports[f.Old.ID]; f.Old.ID == id {
+			kept[id] = port
+		}
+	}
+	o.moves.ports = kept
+}
+
 func (o *Overlay) serveWhere(ctx context.Context, from peerid.Peer, _ Empty) (WhereReply, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.follow(from, pushedBy(ctx))
-	rep := WhereReply{Status: o.status(), Observed: from.Addr, Spares: o.canSpareOne()}
+	rep := WhereReply{Status: o.status(), Observed: from.Addr, Spares: o.canSpareOne(), Port: o.reach.Addr().Port()}
 	for _, f := range pick(o.rng, o.ep.Forwardings(), maxMovers) {
+		f.To = netip.AddrPortFrom(f.To.Addr(), cmp.Or(o.moves.ports[f.Old.ID], f.To.Port()))
 		rep.Movers = append(rep.Movers, f.New())
 	}
 	return rep, nil

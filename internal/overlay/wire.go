@@ -189,6 +189,8 @@ type WhereReply struct {
 	Movers   []peerid.Peer  `cbor:"3,keyasint,omitzero"`
 	// Spares says that the asker may leave its place for a new one.
 	Spares bool `cbor:"4,keyasint,omitzero"`
+	// Port is the one at which knocks have reached it. Its NAT may show each partner another.
+	Port uint16 `cbor:"5,keyasint,omitzero"`
 }
 
 // Past is what a former member knows of the others.

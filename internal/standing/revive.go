@@ -17,22 +17,20 @@ import (
 // deadlockAfter is how long that must have been so. By then each has taken a census after any holding back.
 const deadlockAfter = Term + Term/6
 
-// Stuck reports whether the peer has no level, or only a Split one that cannot mend itself even if all answer.
-// That is so once members have taken new places, since it takes a Whole peer to drop their old seats.
+// Stuck reports whether the peer has no level, or only a Split one that no member's return can mend.
 func (s *State) Stuck(now time.Duration) bool {
 	level, _ := s.At(now)
-	return level == CutOff || level == Split && (s.Borrows() || s.listsAKeyTwice())
+	return level == CutOff || level == Split && (s.Borrows() || s.missesNobody())
 }
 
-func (s *State) listsAKeyTwice() bool {
-	listed := map[peerid.ID]bool{}
-	for m := range s.Voters() {
-		if listed[m.ID] {
-			return true
-		}
-		listed[m.ID] = true
+// missesNobody reports whether every listed member is in the table, if perhaps at a new place.
+func (s *State) missesNobody() bool {
+	live := map[peerid.ID]bool{}
+	for i := range s.seats {
+		st := &s.seats[i]
+		live[st.ID] = live[st.ID] || st.live
 	}
-	return false
+	return !slices.ContainsFunc(s.seats, func(st seat) bool { return st.listed && !live[st.ID] })
 }
 
 // Past is the answer to a search of a former member that is stuck.

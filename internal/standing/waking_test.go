@@ -44,7 +44,9 @@ func TestSleepersThatWakeIntoANarrowSplitKeepTheirBaseline(t *testing.T) {
 func TestSleepersThatWakeInAnyOrderBecomeOneNetwork(t *testing.T) {
 	for seed := range uint64(200) {
 		w := newWorld(t, 12, seed)
-		w.sleepAndWakeInTurn()
+		if w.sleepAndWakeInTurn(); w.revived {
+			w.run(time.Minute)
+		}
 		w.expectOneNetwork()
 	}
 }
