@@ -175,6 +175,7 @@ paths:
       operationId: search
       summary: One page of matching posts, newest first
       parameters:
+        - {name: patient, in: query, description: Lets the search take over 2 s on a slow link., schema: {type: boolean, default: false}}
         - {name: suggest, in: query, description: Tries near queries if nothing matches., schema: {type: boolean, default: true}}
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/me"
@@ -210,7 +211,7 @@ paths:
         "200":
           description: >-
             Server-sent events. The data of a `post` event is a Post, and that of an `error` event an Error. That of `deleted` has
-            an `id`. That of `skipped` has `since` and `until`, and that of `current` has `since`. A missing `since` is no bound.
+            an `id`. That of `skipped` has `since`, `until` and perhaps `only_late`, and that of `current` has `since`. A missing `since` is no bound.
           content: {text/event-stream: {}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -638,6 +639,7 @@ components:
                 rate_limited, internal, unavailable, disk_full]
             message: {type: string}
             retry_after: {type: integer, description: "Seconds. With rate_limited, and with unavailable from a busy peer."}
+            overtaken: {type: boolean, description: "With conflict, if an app's profile is to be prepared again."}
 
     Identity:
       type: object

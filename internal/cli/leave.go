@@ -172,7 +172,10 @@ func (s *session) checkRemoved(ctx context.Context, key string) error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(pending, func(w api.PendingWrite) bool { return w.Kind == api.ProfileWrite && w.Key == key }) {
+	goesOn := func(w api.PendingWrite) bool {
+		return w.Kind == api.ProfileWrite && w.Key == key && w.Held != api.ByProfile
+	}
+	if slices.ContainsFunc(pending, goesOn) {
 		return api.Errorf(api.ErrConflict, "the removal of the profile is not yet saved")
 	}
 	switch answer, err := s.peer.Profile(ctx, key); {
@@ -238,7 +241,9 @@ func (s *session) withdraw(ctx context.Context, author api.Peer, request api.Pur
 		return posts, removal, err
 	}
 	err = s.persist(ctx, func() (err error) {
-		removal, err = author.RemoveProfile(ctx, request.As)
+		if removal, err = author.RemoveProfile(ctx, request.As); errors.Is(err, api.ErrConflict) {
+			return fmt.Errorf("the profile stays: %s", err) //nolint:errorlint // a cancel is nothing to wait out
+		}
 		return err
 	})
 	return posts, removal, err

@@ -17,7 +17,7 @@ import (
 //	the head     the first page, at each turn, which relays serve when it is hot
 //	a catch-up   what lies between that and the posts that were last seen whole after they were due
 //	a sweep      one page of the older posts that it looks after, for those that came late and for deletes
-//	strays       posts that it gave before it was sure, and that turned out to lie below its horizon, for their deletes alone
+//	strays       posts that it gave and that lie below its horizon, for their deletes alone
 
 const (
 	turnEvery = time.Second
@@ -54,8 +54,10 @@ type watch struct {
 	sampling bool
 	// slow says that turns are far apart, so that the head is a long page, which spares most catch-ups.
 	slow bool
-	// reach is the number of pages that the next catch-up may read.
+	// reach is the number of full pages that the next catch-up may read.
 	reach int
+	// short is the stride of heads and tips, and long that of other pages. A quick head says nothing about those.
+	short, long stride
 
 	// wholeAt is when the last turn began that read all that the stream looks after.
 	wholeAt time.Time
@@ -184,9 +186,10 @@ func (w *watch) readHead(now time.Time) (reached posting.ID, ok bool) {
 	return reached, true
 }
 
-// fill reads on below a page for which the time ran out.
+// fill reads on below a page for which the time ran out, or that its stride has cut short.
 func (w *watch) fill(f finding, q quest) finding {
-	for page := 0; page < catchUpPages && f.sure() && !f.finished; page++ {
+	isShort := func() bool { return len(f.results) < q.want && f.floor.Compare(q.stopsAt()) > 0 }
+	for left := catchUpPages * api.MaxLimit; left > 0 && f.sure() && isShort(); left -= w.short.size() {
 		rest := quest{want: max(q.want-len(f.results), 1)}
 		rest.high, _ = f.floor.Previous()
 		f = f.followedBy(w.read(rest))
@@ -210,13 +213,15 @@ func (w *watch) catchUp(reached posting.ID) (_ posting.ID, ok bool) {
 
 // readDown reads some pages below what has been reached, and returns how near to low they came.
 func (w *watch) readDown(reached, low posting.ID) (_ posting.ID, ok bool) {
-	for page := 0; page < w.reach && reached.Compare(low) > 0; page++ {
+	for left := w.reach * api.MaxLimit; left > 0 && reached.Compare(low) > 0; {
 		high, _ := reached.Previous()
+		size := w.long.size()
 		f := w.read(quest{low: low, high: high, want: api.MaxLimit})
-		if w.take(f); !f.sure() {
+		if w.take(f); f.sure() {
+			reached, left = f.floor, left-size
+		} else if w.long.size() >= size { // no shorter page is worth a try
 			return reached, false
 		}
-		reached = f.floor
 	}
 	return reached, true
 }
@@ -225,7 +230,7 @@ func (w *watch) lookBack(now time.Time, reached posting.ID) {
 	if !now.Before(w.nextSweep) {
 		w.sweep(now, reached)
 	}
-	if !w.crowded && !now.Before(w.nextStrays) {
+	if w.hasTimeForStrays() && !now.Before(w.nextStrays) {
 		w.lookAtStrays(now)
 	}
 }
@@ -264,6 +269,9 @@ func (w *watch) sweep(now time.Time, reached posting.ID) {
 	}
 }
 
+// hasTimeForStrays is false while the replicas are to be spared.
+func (w *watch) hasTimeForStrays() bool { return !w.crowded && !w.sampling }
+
 func (w *watch) strays() (ids []posting.ID) {
 	for id, record := range w.given {
 		if record != nil && id.Compare(w.horizon) < 0 {
@@ -292,6 +300,10 @@ func (w *watch) lookAtStrays(now time.Time) {
 }
 
 func (w *watch) read(q quest) finding {
+	if q.stride = &w.short; q.want > api.DefaultLimit {
+		q.stride = &w.long
+	}
+	q.want = min(q.want, q.stride.size())
 	for id, record := range w.given {
 		if record != nil && id.Compare(q.high) <= 0 && id.Compare(q.low) >= 0 {
 			q.held = append(q.held, record)
@@ -312,14 +324,9 @@ func (w *watch) read(q quest) finding {
 	return f
 }
 
-// shows reports whether a post by an author has been given and not taken back.
-func (w *watch) shows(author posting.Key) bool {
-	for _, record := range w.given {
-		if record != nil && record.Author == author {
-			return true
-		}
-	}
-	return false
+// shown returns the posts that have been given and not taken back.
+func (w *watch) shown() []*posting.Record {
+	return without(slices.Collect(maps.Values(w.given)), func(record *posting.Record) bool { return record == nil })
 }
 
 // take notes a finding's posts and deletes.
@@ -336,19 +343,23 @@ func (w *watch) take(f finding) {
 	}
 }
 
-// trim lets the oldest posts go, after a last look among them.
+// trim forgets the oldest posts, after a last look among them.
 func (w *watch) trim() {
 	below := slices.SortedFunc(maps.Keys(w.given), posting.ID.Compare)[len(w.given)-keptWatched]
-	reached, ok := w.readDown(below, w.horizon)
-	w.letGo(below, ok && reached == w.horizon)
-}
-
-// letGo raises the horizon. It owns up to what it leaves behind, unless that was settled and has just been looked at.
-func (w *watch) letGo(below posting.ID, looked bool) {
-	if !looked || w.settled.Compare(below) < 0 {
-		w.events = append(w.events, api.Event{Kind: api.EventSkipped, Since: timeOf(w.horizon), Until: below.Time().Add(time.Microsecond)})
+	if below.Compare(w.horizon) > 0 {
+		reached, ok := w.readDown(below, w.horizon)
+		w.letGo(below, ok && reached == w.horizon)
 	}
 	maps.DeleteFunc(w.given, func(id posting.ID, _ *posting.Record) bool { return id.Compare(below) < 0 })
+}
+
+// letGo raises the horizon, and owns up to what it leaves behind.
+// Even if that was settled and has just been looked at, a post of any date may yet be saved.
+func (w *watch) letGo(below posting.ID, looked bool) {
+	w.events = append(w.events, api.Event{
+		Kind: api.EventSkipped, Since: timeOf(w.horizon), Until: below.Time().Add(time.Microsecond),
+		OnlyLate: looked && w.settled.Compare(below) >= 0,
+	})
 	w.horizon, w.settled = below, higher(w.settled, below)
 }
 

@@ -1,0 +1,98 @@
+package writes_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+)
+
+func TestADeleteElsewhereFindsAPostThatWasSignedAnew(t *testing.T) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		Offline(laptop, true)
+		w.RestartOffline(phone, 5*time.Second)
+		time.Sleep(Due)
+		Must(laptop.Delete(w.Ctx, w.Pend(phone, api.Draft{Text: "regret"}).ID, ""))
+		for _, device := range []*Peer{phone, laptop} {
+			Offline(device, false)
+			w.Drain(device)
+		}
+		time.Sleep(Due)
+		w.ExpectShown("regret")
+	})
+}
+
+func TestAThreadStaysWholeWhenItsPostsAreSignedAnew(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		w.RestartOffline(phone, 5*time.Second)
+		root := w.Pend(phone, api.Draft{Text: "ferry"}).ID
+		replyTo := func(id string) api.Draft {
+			return api.Draft{Text: "late", Labels: []string{"reply:" + id, "root:" + root}, RequestID: id}
+		}
+		thread := []string{root}
+		for i := range 3 {
+			if i == 2 {
+				Offline(phone, false)
+				w.Drain(phone)
+			}
+			thread = append(thread, Must(phone.Publish(w.Ctx, replyTo(thread[i]))).ID)
+		}
+		w.Drain(phone)
+		Must(phone.Publish(w.Ctx, replyTo(root))) // a repeat
+		time.Sleep(Due)
+		now := func(id string) api.Receipt { return Must(phone.Receipt(w.Ctx, id)) }
+		for i, reply := range thread[1:] {
+			w.ExpectShown("reply:"+now(thread[i]).ID+" root:"+now(root).ID, now(reply))
+		}
+		if found := w.FindAll(phone, "late root:"+root, api.MaxLimit); len(found) != 3 {
+			t.Errorf("on the phone the first id finds %d replies", len(found))
+		}
+	})
+}
+
+// The removal erases the note that links the two ids, and not the request's.
+func TestKnownBugARepeatMissesAPostThatWasSignedAnewBeforeItsIdentityWasRemoved(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		phone, draft := w.Phone(), api.Draft{Text: "ferry", RequestID: "one"}
+		w.RestartOffline(phone, 5*time.Second)
+		w.Pend(phone, draft)
+		Offline(phone, false)
+		w.Drain(phone)
+		time.Sleep(Due)
+		secret := Must(phone.Secret(w.Ctx, ""))
+		Must(0, phone.RemoveIdentity(w.Ctx, api.DefaultIdentity))
+		Must(phone.CreateIdentity(w.Ctx, api.DefaultIdentity, secret))
+		knownbug.Always(t, func() error {
+			if state := Must(phone.Publish(w.Ctx, draft)).State; state != api.Saved {
+				return fmt.Errorf("the repeat says %s", state)
+			}
+			return nil
+		})
+	})
+}
+
+// No replica takes a delete that is dated ahead, and only the phone knows the post's new id.
+func TestKnownBugADeleteElsewhereOfAFirstIDWaitsForItsDate(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		Offline(laptop, true)
+		w.RestartOffline(phone, time.Hour)
+		Must(laptop.Delete(w.Ctx, w.Pend(phone, api.Draft{Text: "regret"}).ID, ""))
+		Offline(phone, false)
+		Offline(laptop, false)
+		time.Sleep(2 * time.Minute)
+		knownbug.Always(t, func() error {
+			if shown := w.FindAll(w.Peers[1], "regret", 1); len(shown) > 0 {
+				return fmt.Errorf("%s still shows", shown[0])
+			}
+			return nil
+		})
+	})
+}
