@@ -12,10 +12,11 @@ In virtual time two movers of five did the same, and four of nine left a split t
 3. A search called movers at their old addresses. Where those calls were forwarded it succeeded, and the searcher then adopted seats that nobody had. It never searched again.
 4. Voters still missed a mover at its old seat, so it took itself for evicted. The votes of such peers make nobody whole under 75%, so seating two of them cost three of five their level.
 5. With their mappings renewed at once, movers stayed members and took turns. But behind NATs that change ports, they were told of each other at ports that were open only to the teller. So they never met, and no turn came.
+6. The first to move followed only members of its new table, which one that still waited at a dead address could not enter. Beside a death, that left no quorum in 2 of 60 runs.
 
 **Fix.** One rule, in `standing/revive.go`, replaces the three triggers: once everybody whom anybody knows has answered for 21 s that it is stuck, each gives up its baseline. So does one whose adopted baseline gives no level.
 An answer says where its peer is now, and passes on where others have searched from. A peer with a baseline no longer waits for fellows from its start that it has since dropped.
-A mover names its own port, and that is what others pass on. A revived peer keeps the members that it had lost, since a roll call needs them. A mover counts as a newcomer at its new place. A peer that is cut off though all answer borrows from a single whole voter, who would otherwise only block the revival.
+A mover names its own port, and that is what others pass on. It also follows the members of its last baseline. A revived peer keeps the members that it had lost, since a roll call needs them. A mover counts as a newcomer at its new place. A peer that is cut off though all answer borrows from a single whole voter, who would otherwise only block the revival.
 
 **What failed.**
 
@@ -30,4 +31,4 @@ In ten runs of each of eight cases, all answers were whole 10 to 68 s after the 
 
 **What is left.** `orphaned`, `tableIsEveryone`, `leftBehind` and `isLatest` stay. Each gives a level while some members are silent, which this rule never does.
 
-**Tests.** `TestANetworkComesBackAfterRoutersRestartWithNewAddresses`, `TestSleepersThatWakeInAnyOrderBecomeOneNetwork`, `TestWhatASearchCallsFor`, `TestARevivalForgetsNoAbsentee` and `model/revive.pml`.
+**Tests.** `TestMoversBehindNATsThatChangePortsFindEachOther`, `TestADeathWhileThreeOfFiveChangeSubnetsLeavesNoFlag`, `TestANetworkComesBackAfterRoutersRestartWithNewAddresses`, `TestSleepersThatWakeInAnyOrderBecomeOneNetwork`, `TestWhatASearchCallsFor`, `TestARevivalForgetsNoAbsentee` and `model/revive.pml`.

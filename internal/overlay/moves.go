@@ -124,6 +124,11 @@ func (o *Overlay) serveWhere(ctx context.Context, from peerid.Peer, _ Empty) (Wh
 // follow forwards to where a member is said to be, if it answers there and not where it is listed.
 func (o *Overlay) follow(p peerid.Peer, how delivery) {
 	listed, m := o.listed(p), &o.moves
+	// After a move of our own, one that waits for its turn cannot enter our new table unless it is followed.
+	former := slices.IndexFunc(o.revival.lastVoters, func(v peerid.Peer) bool { return v.ID == p.ID })
+	if former >= 0 && !o.baseline().Knows(listed) {
+		listed = o.place(o.revival.lastVoters[former])
+	}
 	if p.ID == o.id || listed.Peer == p || len(m.checking) >= maxMovers || slices.Contains(m.checking, p.ID) ||
 		!o.dialable(p.Addr) || network.RealmOf(p.Addr) != network.RealmOf(listed.Addr) ||
 		slices.ContainsFunc(o.ep.Forwardings(), func(f transport.Forwarding) bool { return f.New() == p }) {
