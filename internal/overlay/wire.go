@@ -189,6 +189,8 @@ type WhereReply struct {
 	Movers   []peerid.Peer  `cbor:"3,keyasint,omitzero"`
 	// Spares says that the asker may leave its place for a new one.
 	Spares bool `cbor:"4,keyasint,omitzero"`
+	// Port is the one at which knocks have reached it. Its NAT may show each partner another.
+	Port uint16 `cbor:"5,keyasint,omitzero"`
 }
 
 // Past is what a former member knows of the others.
@@ -199,6 +201,10 @@ type Past struct {
 	// Blank says that it has no baseline either, but for one that a search has just given it.
 	Blank bool          `cbor:"3,keyasint,omitzero"`
 	Known []peerid.Peer `cbor:"4,keyasint,omitzero"`
+	// Addr is where it is now. The rest is as in standing.Past.
+	Addr     netip.AddrPort `cbor:"5,keyasint,omitzero"`
+	Adopted  int            `cbor:"6,keyasint,omitzero"`
+	Retiring bool           `cbor:"7,keyasint,omitzero"`
 }
 
 // Reach asks a peer to have others knock at the sender's address.

@@ -2,6 +2,7 @@ package disks_test
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -55,26 +56,28 @@ func restoreAfterTwoReplacements(c *Calendar) (stands func() bool) {
 	return func() bool { return restored.Client().Overlay.Standing().Level != standing.CutOff }
 }
 
-// With these keys the newcomers still count the replaced members too.
-func TestKnownBugARestoreAfterTwoReplacementsCutsOffAllThree(t *testing.T) {
-	knownbug.InOneOf(t, 8, func(t *testing.T) (bug error) {
-		OverDays(t, 3, 0, func(_ *testing.T, c *Calendar) {
-			stands := restoreAfterTwoReplacements(c)
-			time.Sleep(5 * time.Minute)
-			if !stands() && Must(c.Peers[4].Publish(c.Ctx, api.Draft{Text: "storm"})).State != api.Saved {
-				bug = errors.New("nothing is saved after five minutes, though all three run")
-			}
-			c.Retire(c.Peers[2:], c.Peers[:2])
-			c.Eventually("a retirement ends that", stands)
+// The restored peer lists five members, and the other two must not go on taking that for news.
+func TestARestoreAfterTwoReplacementsLeavesAllThreeSaving(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			OverDays(t, 3, seed, func(t *testing.T, c *Calendar) {
+				stands := restoreAfterTwoReplacements(c)
+				if time.Sleep(30 * time.Second); !stands() {
+					t.Error("it is cut off for 30 s, though every member answers")
+				}
+				time.Sleep(90 * time.Second)
+				if !stands() || Must(c.Peers[4].Publish(c.Ctx, api.Draft{Text: "storm"})).State != api.Saved {
+					t.Error("nothing is saved after two minutes, though all three run")
+				}
+			})
 		})
-		return bug
-	})
+	}
 }
 
 // It has lost most of its baseline, and borrows only once the others have been ahead of it for longer than any standing lasts.
 func TestKnownBugAPeerRestoredFromBeforeMostReplacementsIsCutOffForLong(t *testing.T) {
 	knownbug.InOneOf(t, 8, func(t *testing.T) (bug error) {
-		OverDays(t, 3, 1, func(_ *testing.T, c *Calendar) {
+		OverDays(t, 4, 1, func(_ *testing.T, c *Calendar) {
 			stands := restoreAfterTwoReplacements(c)
 			time.Sleep(30 * time.Second)
 			if !stands() {
@@ -128,31 +131,30 @@ func anyFlag(w *World) error {
 }
 
 // The absentee remembers stamps that the restored disks lack, and cannot say that they lacked them before the outage.
-func TestKnownBugAPeerThatMissedThreeRestoresFlagsAnswersAfterAnOutage(t *testing.T) {
-	knownbug.InOneOf(t, 8, func(t *testing.T) (bug error) {
-		OverDays(t, 5, 1, func(_ *testing.T, c *Calendar) {
-			var putBack []func()
-			for _, p := range c.Peers[:3] {
-				putBack = append(putBack, copyFolders(p))
-			}
-			time.Sleep(2 * time.Minute) // until its fellows have later stamps on disk
-			c.SaveAllOverTheRing()
-			c.Kill(c.Peers[4])
-			time.Sleep(25 * time.Second)
-			for i, p := range c.Peers[:3] {
-				c.Kill(p)
-				putBack[i]()
-				c.Start(p)
-				c.ComesToShow(time.Minute, p, api.Storing)
-			}
-			time.Sleep(30 * time.Second)
-			c.KillAll([]*Peer{c.Peers[1], c.Peers[3]})
-			time.Sleep(time.Minute)
-			c.KillAll(c.Peers)
-			startAll(c, c.Peers)
-			time.Sleep(2 * time.Minute)
-			bug = flagsForADay(c)
-		})
-		return bug
+func TestAPeerThatMissedThreeRestoresFlagsNothingAfterAnOutage(t *testing.T) {
+	OverDays(t, 5, 1, func(t *testing.T, c *Calendar) {
+		var putBack []func()
+		for _, p := range c.Peers[:3] {
+			putBack = append(putBack, copyFolders(p))
+		}
+		time.Sleep(2 * time.Minute) // until its fellows have later stamps on disk
+		c.SaveAllOverTheRing()
+		c.Kill(c.Peers[4])
+		time.Sleep(25 * time.Second)
+		for i, p := range c.Peers[:3] {
+			c.Kill(p)
+			putBack[i]()
+			c.Start(p)
+			c.ComesToShow(time.Minute, p, api.Storing)
+		}
+		time.Sleep(30 * time.Second)
+		c.KillAll([]*Peer{c.Peers[1], c.Peers[3]})
+		time.Sleep(time.Minute)
+		c.KillAll(c.Peers)
+		startAll(c, c.Peers)
+		time.Sleep(2 * time.Minute)
+		if err := anyFlag(c.World); err != nil {
+			t.Error(err)
+		}
 	})
 }
