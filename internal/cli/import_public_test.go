@@ -176,7 +176,8 @@ func TestAFileWithSeveralAuthorsAsksWhose(t *testing.T) {
 	}
 	for _, shape := range []string{activity, bluesky} {
 		lines := fmt.Sprintf(shape, "wren", "mine") + "\n" + fmt.Sprintf(shape, "li", "hers")
-		checkFiles(t, fileCase{"a.jsonl", lines, "", nil, "2 authors"}, fileCase{"a.jsonl", lines, "--author wren", []string{"mine"}, ""})
+		checkFiles(t, fileCase{"a.jsonl", lines, "", nil, "2 authors"},
+			fileCase{"a.jsonl", lines, "--author wren --was-public", []string{"mine"}, ""})
 	}
 	checkFiles(t, fileCase{"a.csv", "type,to/0,object/content,object/published\nCreate,Public,open,2020-01-02\nCreate,li,closed,2020-01-02", "", []string{"open"}, ""})
 	checkSavedAnyway(t, status(1, "wren", "private", "mine")+"\n"+status(2, "li", "public", "hers"), "", "2 authors")

@@ -63,18 +63,22 @@ func TestWarningsAndLinksOfNostrAndBluesky(t *testing.T) {
 	checkSavedAnyway(t, event("1", "wren", 1, 0, "grim", `["content-warning",""]`), "", "", "CW\n\ngrim")
 	const link = `{"index":{"byteStart":%d,"byteEnd":%d},"features":[{"$type":"app.bsky.richtext.facet#link","uri":"https://b.example/tides"}]}`
 	const post = `{"$type":"app.bsky.feed.post","text":%q,"createdAt":"2024-06-01T10:00:00.000Z","langs":["en"],%s}`
-	checkSavedAnyway(t, fmt.Sprintf(post, "é b.example/ti... ok", `"facets":[`+fmt.Sprintf(link, 3, 18)+"]"), "", "", "é https://b.example/tides ok")
-	checkSavedAnyway(t, fmt.Sprintf(post, "see this", `"facets":[`+fmt.Sprintf(link, 4, 8)+","+fmt.Sprintf(link, 5, 99)+"]"), "", "", "see this (https://b.example/tides)")
-	checkSavedAnyway(t, fmt.Sprintf(post, "look", `"embed":{"external":{"uri":"https://b.example/tides"}}`), "", "", "look\nhttps://b.example/tides")
+	checkSavedAnyway(t, fmt.Sprintf(post, "é b.example/ti... ok", `"facets":[`+fmt.Sprintf(link, 3, 18)+"]"),
+		"--was-public", "", "é https://b.example/tides ok")
+	checkSavedAnyway(t, fmt.Sprintf(post, "see this", `"facets":[`+fmt.Sprintf(link, 4, 8)+","+fmt.Sprintf(link, 5, 99)+"]"),
+		"--was-public", "", "see this (https://b.example/tides)")
+	checkSavedAnyway(t, fmt.Sprintf(post, "look", `"embed":{"external":{"uri":"https://b.example/tides"}}`),
+		"--was-public", "", "look\nhttps://b.example/tides")
 }
 
 func TestJSONThatHoldsAListOfPosts(t *testing.T) {
 	const records = "{\n\"records\": [{\"uri\":\"at://did:plc:x/app.bsky.feed.post/1\",\"cid\":\"b\",\n" +
 		`"value":{"$type":"app.bsky.feed.post","text":"hello","createdAt":"2024-06-01T10:00:00.000Z"}}]}`
+	pageTwo := strings.NewReplacer("hello", "page two", "post/1", "post/2").Replace(records)
 	favourites := strings.Repeat(status(3, "li", "public", "hers")+",", 6000) + status(3, "li", "public", "hers") // more than a record may be
 	checkFiles(t,
-		fileCase{"a.json", records, "", []string{"hello"}, ""},
-		fileCase{"a.json", records + "\n" + strings.Replace(records, "hello", "page two", 1), "", []string{"hello", "page two"}, ""},
+		fileCase{"a.json", records, "--was-public", []string{"hello"}, ""},
+		fileCase{"a.json", records + "\n" + pageTwo, "--was-public", []string{"hello", "page two"}, ""},
 		fileCase{"a.json", `{"favourites":[` + favourites + `],"statuses":[` + status(1, "wren", "public", "mine") + "," + status(2, "wren", "private", "secret") + "]}", "", []string{"mine"}, "1 not public"},
 		fileCase{"a.json", "{\n\"text\": \"a\",\n\"time\": \"2020-01-02\"\n}\n{\n\"text\": \"b\",\n\"time\": \"2020-01-02\"\n}", "", []string{"a", "b"}, ""},
 		fileCase{"a.json", `{"private":true,"records":[{"text":"a","time":"2020-01-02"}]}`, "", nil, "of no known export"},
@@ -86,7 +90,8 @@ func TestWholeNumbersSavedAsFractions(t *testing.T) {
 	checkSavedAnyway(t, `{"id":7.0,"text":"2.0","time":1706693400.0,"is_retweet":0.0,"private":0.0}`, "--dry-run --json", `{"text":"2.0","time":"2024-01-31T09:30:00Z","id":"7"}`)
 	checkSavedAnyway(t, `{"pubkey":"wren","kind":1.0,"created_at":1706693400.0,"content":"a"}`, "", "", "a")
 	checkSavedAnyway(t, `{"$type":"app.bsky.feed.post","text":"see b.exa...","createdAt":"2024-06-01",`+
-		`"facets":[{"index":{"byteStart":4.0,"byteEnd":12.0},"features":[{"uri":"https://b.example"}]}]}`, "", "", "see https://b.example")
+		`"facets":[{"index":{"byteStart":4.0,"byteEnd":12.0},"features":[{"uri":"https://b.example"}]}]}`,
+		"--was-public", "", "see https://b.example")
 }
 
 func TestAWarningAloneIsNoPost(t *testing.T) {
