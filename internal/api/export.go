@@ -3,7 +3,11 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
+	"strings"
+
+	"github.com/murmur-search/murmur/internal/text"
 )
 
 // ExportFormat is the "format" of each line of an export.
@@ -23,20 +27,34 @@ var errExportPartial = Errorf(ErrUnavailable, "too few replicas answer, so the e
 // Export writes an identity's saved posts as JSON lines, newest first, and returns their number.
 // as is a local name, or any key. After an error the lines are true, but may not be all.
 func Export(ctx context.Context, peer Peer, as string, w io.Writer) (posts int, err error) {
-	lines := json.NewEncoder(w)
-	lines.SetEscapeHTML(false)
-	request := Request{Query: "from:me", As: as, Unmuted: true}
-	for page, err := range wholePages(ctx, peer.Search, request, exportPatience, errExportPartial) {
+	search := func(ctx context.Context, request Request) (Answer[Post], error) {
+		request.As = as
+		return peer.Search(ctx, request)
+	}
+	request := Request{Query: "from:me", Unmuted: true}
+	for page, err := range wholePages(ctx, search, request, exportPatience, errExportPartial) {
 		if err != nil {
 			return posts, err
 		}
 		for _, post := range page {
-			post.Hashtags = nil // they follow from the text
-			if err := lines.Encode(Exported{ExportFormat, post}); err != nil {
+			as = post.Author // a name may be removed, or go to another key, before the next page
+			if err := writeExported(w, post); err != nil {
 				return posts, err
 			}
 			posts++
 		}
 	}
 	return posts, nil
+}
+
+func writeExported(w io.Writer, post Post) error {
+	var line strings.Builder
+	encoder := json.NewEncoder(&line)
+	encoder.SetEscapeHTML(false)
+	post.Hashtags = nil // they follow from the text
+	if err := encoder.Encode(Exported{ExportFormat, post}); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintln(w, text.PrintableJSON(strings.TrimSpace(line.String())))
+	return err
 }

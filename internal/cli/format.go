@@ -5,32 +5,19 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"unicode"
-	"unicode/utf16"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/source"
 	"github.com/murmur-search/murmur/internal/text"
 )
 
-// printJSON writes one line. Beyond what JSON demands it escapes the controls that could steer
-// a terminal or reorder its line.
+// printJSON writes one line that is safe for a terminal.
 func printJSON(out io.Writer, value any) error {
 	data, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	var line strings.Builder
-	for _, r := range string(data) {
-		if !unicode.In(r, unicode.Cc, unicode.Bidi_Control) {
-			line.WriteRune(r)
-			continue
-		}
-		for _, unit := range utf16.AppendRune(nil, r) {
-			fmt.Fprintf(&line, `\u%04x`, unit)
-		}
-	}
-	_, err = fmt.Fprintln(out, line.String())
+	_, err = fmt.Fprintln(out, text.PrintableJSON(string(data)))
 	return err
 }
 
