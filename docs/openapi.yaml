@@ -670,6 +670,7 @@ components:
         replaces: {type: array, items: {type: string}, description: "The ids of older versions, whose imports this post of an import joins."}
         unless_deleted: {type: boolean, description: Publish nothing if the author has deleted a post of this very time.}
         unless_deletes: {type: integer, minimum: 0, description: Publish nothing if the author has deleted at least this many posts of this very time.}
+        minutes_match: {type: boolean, description: A time in whole minutes counts as that of any delete within its minute.}
         unless_deleted_as:
           type: array
           maxItems: 8

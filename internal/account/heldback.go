@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -44,7 +45,7 @@ func (a *Account) wasDeleted(
 	}
 	others := idsOf(author, d.DespiteDeletesOf...)
 	unexplained := map[posting.ID]bool{}
-	for id, err := range a.deletesAmong(ctx, post, versions, d.UnlessDeletes > 0) {
+	for id, err := range a.deletesAmong(ctx, post, versions, d) {
 		if err != nil || slices.Contains(versions, id) {
 			return err == nil, err
 		}
@@ -84,11 +85,15 @@ func (a *Account) wasImportedAs(author posting.Signer, id posting.ID, versions [
 	})
 }
 
-// deletesAmong gives those of some versions that are deleted, and if ofItsTime also the deletes of a post's moment.
+// deletesAmong gives those of some versions that are deleted, and the deletes of a post's moment if d heeds them.
 // Those that are pending here come first, so that they decide offline.
 func (a *Account) deletesAmong(
-	ctx context.Context, post *posting.Record, versions []posting.ID, ofItsTime bool,
+	ctx context.Context, post *posting.Record, versions []posting.ID, d api.Draft,
 ) iter.Seq2[posting.ID, error] {
+	ofItsTime, unit := d.UnlessDeletes > 0, time.Second
+	if d.MinutesMatch {
+		unit = time.Minute
+	}
 	return func(yield func(posting.ID, error) bool) {
 		pending, err := a.publisher.Pending()
 		if err != nil && !yield(posting.ID{}, err) {
@@ -96,7 +101,7 @@ func (a *Account) deletesAmong(
 		}
 		for _, w := range pending {
 			id, _ := parseID(w.ID) // a delete has its post's
-			counts := slices.Contains(versions, id) || ofItsTime && api.SameMoment(w.Time, post.ID.Time())
+			counts := slices.Contains(versions, id) || ofItsTime && api.SameMoment(w.Time, post.ID.Time(), unit)
 			if w.Kind == api.DeleteWrite && w.Key == post.Author.String() && counts && !yield(id, nil) {
 				return
 			}
@@ -112,7 +117,7 @@ func (a *Account) deletesAmong(
 			}
 		}
 		if ofItsTime {
-			a.reader.DeletedAt(ctx, post.Author, post.ID.Time())(yield)
+			a.reader.DeletedAt(ctx, post.Author, post.ID.Time(), unit)(yield)
 		}
 	}
 }

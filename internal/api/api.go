@@ -32,6 +32,7 @@ type Peer interface {
 	Identities(ctx context.Context) ([]Identity, error)
 	Secret(ctx context.Context, name string) (string, error)
 	// RemoveIdentity takes a secret off this peer. The name must not be empty. It fails with ErrConflict while the identity has pending writes.
+	// Given as NAME:KEY, it also does if the name stands for another key.
 	RemoveIdentity(ctx context.Context, name string) error
 
 	// Publish returns once the post is saved, or after 2 s with a pending receipt.
@@ -105,6 +106,8 @@ type Draft struct {
 	UnlessDeletes int `json:"unless_deletes,omitempty"`
 	// UnlessDeletedAs does the same if the author has deleted one of these very posts, as which an import may have published it before.
 	UnlessDeletedAs []Version `json:"unless_deleted_as,omitempty"`
+	// MinutesMatch makes a time in whole minutes the same moment as any within its minute.
+	MinutesMatch bool `json:"minutes_match,omitempty"`
 	// DespiteDeletesOf are other posts, whose deletes count for neither UnlessDeleted nor UnlessDeletes.
 	DespiteDeletesOf []OtherPost `json:"despite_deletes_of,omitempty"`
 	// Payload is up to 512 bytes of the app's own, which are signed with the post and not searched.
@@ -130,10 +133,15 @@ type OtherPost struct {
 // MaxOtherPosts bounds Draft.DespiteDeletesOf.
 const MaxOtherPosts = 128
 
-// SameMoment reports whether two times of posts are equal, or one is the other without its fraction of a second.
-func SameMoment(a, b time.Time) bool {
+// SameMoment reports whether two times of posts are equal, or one is the other cut to a unit up to coarsest.
+func SameMoment(a, b time.Time, coarsest time.Duration) bool {
 	a, b = a.Truncate(time.Microsecond), b.Truncate(time.Microsecond)
-	return a.Equal(b) || a.Truncate(time.Second).Equal(b) || b.Truncate(time.Second).Equal(a)
+	for _, unit := range []time.Duration{time.Millisecond, time.Second, coarsest} {
+		if a.Truncate(unit).Equal(b) || b.Truncate(unit).Equal(a) {
+			return true
+		}
+	}
+	return a.Equal(b)
 }
 
 // ProfileDraft replaces an identity's profile.

@@ -56,6 +56,7 @@ const (
 	NotYours   Reason = "by someone else"
 	Repost     Reason = "reposted"
 	Superseded Reason = "edited later"
+	Disputed   Reason = "with one id and time, but different texts"
 	NoText     Reason = "without text"
 	TooLong    Reason = "too long"
 	Unreadable Reason = "unreadable"
@@ -77,12 +78,16 @@ type Record struct {
 	SourceID, Origin string
 	// Edited is when the text was last changed there, and zero if it never was.
 	Edited time.Time
+	// MayBeEdited says that the format keeps a post's time through an edit, and shows neither that nor an id.
+	MayBeEdited bool
 	// Former lists what earlier releases of the importer made of this record, where that differs.
 	Former []Version
 	// Author is what the file calls the record's author, if it names one.
 	Author string
 	// Withdraws lists the origins or source ids of posts that this record deletes.
 	Withdraws []string
+	// Hides stands for the copies of a record that is not public.
+	Hides []Fingerprint
 	// Vanished, if set, is the time up to which this record deletes all of its author's posts.
 	Vanished time.Time
 	// Shortened says that Text has no room for a quoted post's address or an attached text.
@@ -160,6 +165,7 @@ type draft struct {
 	unknown                 []Field
 	withdraws               []string
 	vanishes                bool
+	mayBeEdited             bool
 	anyonesTime             bool // it is not a server's own
 	leftOut                 Reason
 	problem                 error
@@ -178,12 +184,22 @@ var errNotUTF8 = errors.New("the text is not UTF-8: save the file again with tha
 // roundedID is what a spreadsheet makes of a long number. Many posts share it.
 var roundedID = regexp.MustCompile(`^\d[.,]\d+[eE]\+\d+$`)
 
-// originOf adds a post's second to its id, since files that were joined may each count from 1.
-func (r *reader) originOf(id, at string) string {
-	if parsed, err := parseTime(at, r.Zone, r.Order); err == nil {
-		return fmt.Sprint(id, " ", parsed.Unix())
+// originOf adds a post's minute to its id, since files that were joined may each count from 1.
+func (r *reader) originOf(d draft) string {
+	if parsed, err := r.timeIn(d.zone, d.time); err == nil {
+		return fmt.Sprint(d.sourceID, " ", parsed.Truncate(time.Minute).Unix())
 	}
-	return id + " " + at
+	return d.sourceID + " " + d.time
+}
+
+// timeIn reads one of a record's times in the zone that the record names, if any.
+func (r *reader) timeIn(zoneName, value string) (time.Time, error) {
+	zone, zoneErr := r.zoneNamed(zoneName)
+	at, err := parseTime(value, cmp.Or(zone, r.Zone), r.Order)
+	if err == nil && zoneErr != nil && dependsOnZone(value, r.Order) {
+		err = zoneErr
+	}
+	return at, err
 }
 
 func (r *reader) emit(file string, line int, d draft) error {
@@ -206,6 +222,9 @@ func (r *reader) emit(file string, line int, d draft) error {
 	if roundedID.MatchString(record.SourceID) {
 		record.SourceID = ""
 	}
+	if d.leftOut == NotPublic {
+		record.Hides = r.copiesOf(d, record.SourceID)
+	}
 	if d.vanishes {
 		var err error
 		if record.Vanished, err = parseTime(d.time, r.Zone, r.Order); err != nil {
@@ -214,11 +233,24 @@ func (r *reader) emit(file string, line int, d draft) error {
 	}
 	if d.edited != "" {
 		var err error
-		if record.Edited, err = parseTime(d.edited, r.Zone, r.Order); err != nil && record.LeftOut == "" {
+		if record.Edited, err = r.timeIn(d.zone, d.edited); err != nil && record.LeftOut == "" {
 			record.LeftOut, record.Problem = Unreadable, err
 		}
 	}
 	return r.yield(record)
+}
+
+// copiesOf knows a post by its text with its time or its id, and by its text alone if it has neither.
+func (r *reader) copiesOf(d draft, id string) (copies []Fingerprint) {
+	body, _ := withAttached(tidy(d.text), tidy(d.attached))
+	at, err := r.timeIn(d.zone, d.time)
+	if err == nil {
+		copies = append(copies, textAndMinute(body, at))
+	}
+	if id != "" || err != nil {
+		copies = append(copies, textAndID(body, id))
+	}
+	return copies
 }
 
 // tidy undoes differences that must not make another post, such as how a system stores accents.
@@ -239,15 +271,12 @@ func (r *reader) check(d draft) Record {
 		}
 		return Record{LeftOut: NoText}
 	}
-	zone, zoneErr := r.zoneNamed(d.zone)
-	at, err := r.timeOf(d.time, cmp.Or(zone, r.Zone), body)
-	if err == nil && zoneErr != nil && dependsOnZone(d.time, r.Order) {
-		err = zoneErr
-	}
+	at, err := r.timeOf(d, body)
 	if err != nil {
 		return Record{LeftOut: Unreadable, Problem: err}
 	}
 	record := Record{Text: body, Time: at.UTC(), Caution: d.caution, Unproven: d.unproven, Unknown: d.unknown}
+	record.MayBeEdited = d.mayBeEdited
 	record.Dating, record.Zone = r.datingOf(d, at)
 	record.Former, record.Shortened = r.versionsOf(d, record), shortened
 	if bare != body && bare != "" { // as earlier releases read it
@@ -266,9 +295,9 @@ func withAttached(body, attached string) (whole string, shortened bool) {
 	return whole, false
 }
 
-func (r *reader) timeOf(value string, zone *time.Location, body string) (time.Time, error) {
-	if value = strings.TrimSpace(value); value != "" {
-		return parseTime(value, zone, r.Order)
+func (r *reader) timeOf(d draft, body string) (time.Time, error) {
+	if value := strings.TrimSpace(d.time); value != "" {
+		return r.timeIn(d.zone, value)
 	}
 	if r.Undated.IsZero() {
 		return time.Time{}, errors.New(`the post has no time: add a "time" field, or choose a day for such posts with --undated YYYY-MM-DD`)

@@ -10,6 +10,11 @@ import (
 const (
 	blueskyPost   = "app.bsky.feed.post"
 	blueskyRepost = "app.bsky.feed.repost"
+
+	// signedInOnly is the label with which an account asks apps to hide it from the public.
+	signedInOnly     = "!no-unauthenticated"
+	maybeHiddenOnSky = "this Bluesky account asked to be shown only to those who are signed in"
+	unlabelledOnSky  = "Bluesky's records do not show whether the account was only for those who are signed in"
 )
 
 func isBluesky(cells []cell) bool {
@@ -60,8 +65,21 @@ func asBluesky(d draft, record []cell) draft {
 			d.text += "\n" + address
 		}
 	}
+	d.unproven = doubtOnSky(record)
 	d.attached = blueskyAddress(cmp.Or(embed.at("record", "uri").value, embed.at("record", "record", "uri").value))
 	return d
+}
+
+// doubtOnSky says why a record's account is not known to be public, unless its labels show that.
+func doubtOnSky(record []cell) string {
+	labels := cellNamed(record, "author").unpacked().at("labels")
+	switch {
+	case strings.Contains(labels.value+cellNamed(record, "labels").value, signedInOnly):
+		return maybeHiddenOnSky
+	case !labels.unpacked().nested:
+		return unlabelledOnSky
+	}
+	return ""
 }
 
 // blueskyAddress returns where a browser shows a post. Anything else that can be quoted keeps its own address.

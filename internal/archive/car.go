@@ -18,12 +18,7 @@ import (
 // Bluesky exports a repository as a CAR file: blocks of CBOR, in any order, each named by its hash. The first root
 // is a commit, which links to a search tree of the records. A block that the tree lacks may be a deleted post.
 
-const (
-	blueskyProfile = "app.bsky.actor.profile"
-	// signedInOnly is the label with which an account asks apps to hide it from the public.
-	signedInOnly     = "!no-unauthenticated"
-	maybeHiddenOnSky = "this Bluesky account asked to be shown only to those who are signed in"
-)
+const blueskyProfile = "app.bsky.actor.profile"
 
 // isCAR knows a header by the map that follows its length.
 func isCAR(head []byte) bool {
@@ -123,7 +118,7 @@ func (r *reader) readCAR(name string, content io.Reader) error {
 	}
 	convert := func(cells []cell) draft {
 		d := r.fromFields(cells)
-		if hidden {
+		if d.unproven = ""; hidden { // the profile tells what a record cannot
 			d.unproven = maybeHiddenOnSky
 		}
 		return d

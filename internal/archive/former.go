@@ -98,7 +98,7 @@ func (r *reader) versionsOf(d draft, today Record) (versions []Version) {
 			continue
 		}
 		if body != today.Text || value != d.time || d.zone != "" {
-			if at, err := r.timeOf(value, r.Zone, body); err == nil {
+			if at, err := r.timeOf(draft{time: value}, body); err == nil {
 				add(body, at)
 			}
 		}

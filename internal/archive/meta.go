@@ -51,7 +51,7 @@ func (r *reader) fromFacebook(cells []cell) draft {
 		return draft{fatal: errFacebook}
 	}
 	shown := facebookMention.ReplaceAllString(bytewise(facebookText(cells)), "$1")
-	d := draft{text: shown, time: cellNamed(cells, "timestamp").value}
+	d := draft{text: shown, time: cellNamed(cells, "timestamp").value, mayBeEdited: true}
 	address := cellNamed(cells, "attachments").at("", "data", "", "external_context", "url").value
 	if d.text != "" && !strings.Contains(d.text, address) {
 		d.text += "\n" + address
@@ -68,6 +68,7 @@ func (r *reader) fromMeta(cells []cell) draft {
 		return cmp.Or(cellNamed(cells, name).value, cellNamed(cells, "media").at("", name).value)
 	}
 	d := draft{text: bytewise(own("title")), time: own("creation_timestamp"), unproven: maybePrivateProfile}
+	d.mayBeEdited = true
 	d.attached = bytewise(cellNamed(cells, "media").at("", "text_app_post", "snippet_text_attachment").value)
 	return r.screen(d, without(cells, "media", "title", "creation_timestamp"))
 }

@@ -81,7 +81,7 @@ func (r *reader) fromRow(cells []cell, f format) draft {
 	r.takeTime(w, &d)
 	d.anyonesTime = f == plainFormat || f == tweetTable
 	if d.sourceID != "" {
-		d.origin = r.originOf(d.sourceID, d.time)
+		d.origin = r.originOf(d)
 	}
 	switch {
 	case err != nil:

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -26,21 +27,31 @@ func (r Record) Fingerprint() Fingerprint {
 	return FingerprintOf(fmt.Sprintf("%q %q %x", r.Text, r.Native.Labels, r.Native.Payload), r.Time)
 }
 
+// textAndMinute is the same for the copies of a post, some of which may have lost their seconds.
+func textAndMinute(text string, at time.Time) Fingerprint {
+	return FingerprintOf(text, at.Truncate(time.Minute))
+}
+
+func textAndID(text, id string) Fingerprint { return FingerprintOf(id+"\x00"+text, time.Time{}) }
+
 // A Selection settles what no record can tell alone: that a post is in the file twice, or that
 // another record edits, deletes or hides it. The zero value is ready for use.
 type Selection struct {
 	seed       maphash.Seed
 	candidates []candidate
 	lastEdit   map[uint64]int64  // by origin
-	gone       map[uint64]Reason // by origin or source id
+	gone       map[uint64]Reason // by any name of a candidate
 	byAuthor   map[string][]dated
 	vanished   map[string]int64
 }
 
 type candidate struct {
-	post           Fingerprint
-	origin, source uint64
-	edited         int64
+	post Fingerprint
+	// These are the names by which another record can hide it.
+	origin, source, text, textAndMinute, textAndID uint64
+	edited                                         int64
+	// isUnique says that no other post can have its origin. With a date alone or a rounded id, many do.
+	isUnique bool
 }
 
 // A dated is a candidate that names its author, who may ask to vanish.
@@ -60,6 +71,9 @@ func (s *Selection) Add(r Record) {
 			s.gone[maphash.String(s.seed, origin)] = Withdrawn
 		}
 	}
+	for _, hidden := range r.Hides {
+		s.gone[maphash.Comparable(s.seed, hidden)] = NotPublic
+	}
 	c := candidate{source: maphash.String(s.seed, r.SourceID)}
 	if !r.Vanished.IsZero() {
 		s.vanished[r.Author] = max(s.vanished[r.Author], r.Vanished.UnixMicro())
@@ -75,7 +89,11 @@ func (s *Selection) Add(r Record) {
 		}
 	}
 	if r.LeftOut == "" {
-		c.post = r.Fingerprint()
+		text := tidy(r.Text) // Murmur's own is not tidy yet
+		c.post, c.isUnique = r.Fingerprint(), r.Origin != "" && r.SourceID != "" && r.Dating == Timed
+		c.text = maphash.Comparable(s.seed, textAndID(text, ""))
+		c.textAndID = maphash.Comparable(s.seed, textAndID(text, r.SourceID))
+		c.textAndMinute = maphash.Comparable(s.seed, textAndMinute(text, r.Time))
 		if r.Author != "" {
 			s.byAuthor[strings.Clone(r.Author)] = append(s.byAuthor[r.Author], dated{len(s.candidates), r.Time.UnixMicro()})
 		}
@@ -86,26 +104,53 @@ func (s *Selection) Add(r Record) {
 // Settle returns the posts to publish, each with its rank among the records that were not left out.
 // It counts the others in leftOut.
 func (s *Selection) Settle(leftOut map[Reason]int) map[Fingerprint]int {
+	s.hideCopies()
 	chosen := make(map[Fingerprint]int, len(s.candidates))
-	vanished := map[int]bool{}
-	for author, until := range s.vanished {
-		for _, post := range s.byAuthor[author] {
-			vanished[post.rank] = post.time <= until
-		}
-	}
+	disputed, taken := s.disputedOrigins(), map[uint64]bool{}
 	for rank, c := range s.candidates {
 		switch _, repeated := chosen[c.post]; {
-		case s.gone[c.origin] != "":
-			leftOut[s.gone[c.origin]]++
-		case s.gone[c.source] != "", vanished[rank]:
-			leftOut[Withdrawn]++
+		case s.gone[c.textAndMinute] != "":
+			leftOut[s.gone[c.textAndMinute]]++
 		case c.edited < s.lastEdit[c.origin]:
 			leftOut[Superseded]++
-		case repeated:
+		case disputed[c.origin]:
+			leftOut[Disputed]++
+		case repeated, taken[c.origin]:
 			leftOut[Repeated]++
 		default:
-			chosen[c.post] = rank
+			chosen[c.post], taken[c.origin] = rank, c.isUnique
 		}
 	}
 	return chosen
+}
+
+// hideCopies notes each post that is gone by its text and minute, since a copy may lack the id or author that tells.
+func (s *Selection) hideCopies() {
+	for author, until := range s.vanished {
+		for _, post := range s.byAuthor[author] {
+			if post.time <= until {
+				s.gone[s.candidates[post.rank].textAndMinute] = Withdrawn
+			}
+		}
+	}
+	for _, c := range s.candidates {
+		if reason := cmp.Or(s.gone[c.origin], s.gone[c.source], s.gone[c.text], s.gone[c.textAndID]); reason != "" {
+			s.gone[c.textAndMinute] = reason
+		}
+	}
+}
+
+// disputedOrigins finds the posts whose last edit has several texts. Any of those may be one that was taken back.
+func (s *Selection) disputedOrigins() map[uint64]bool {
+	texts, disputed := map[uint64]uint64{}, map[uint64]bool{}
+	for _, c := range s.candidates {
+		if !c.isUnique || c.edited < s.lastEdit[c.origin] {
+			continue
+		}
+		if text, found := texts[c.origin]; found && text != c.text {
+			disputed[c.origin] = true
+		}
+		texts[c.origin] = c.text
+	}
+	return disputed
 }

@@ -121,7 +121,7 @@ func (r *reader) asTweet(d draft, cells []cell) draft {
 	t.text = d.text // its column may have another name
 	d.text, d.sourceID = t.plainText(), t.id
 	if d.origin = ""; t.id != "" {
-		d.origin = r.originOf(t.id, d.time)
+		d.origin = r.originOf(d)
 	}
 	d.former.texts = append(d.former.texts, d.text)
 	at, _ := parseTime(d.time, r.Zone, r.Order) // check reports a bad one

@@ -25,8 +25,8 @@ func (s *survey) heedsItsTime(post archive.Record) bool {
 	return !s.despiteDeletes && (isTimed(post) || !post.Edited.IsZero() && post.Dating != archive.DayAlone)
 }
 
-// rowsBySecond holds what some rows may have been published as, by the Unix time of the row.
-type rowsBySecond map[int64][]api.OtherPost
+// rowsByMinute holds what some rows may have been published as, by the minute of the row.
+type rowsByMinute map[int64][]api.OtherPost
 
 // zoneOffsets lists the smallest first.
 func zoneOffsets(yield func(time.Duration) bool) {
@@ -37,13 +37,18 @@ func zoneOffsets(yield func(time.Duration) bool) {
 	}
 }
 
-// rowsNear reads the rows that may have been published in some seconds.
-func (s *survey) rowsNear(ctx context.Context, seconds map[int64]bool) (rowsBySecond, error) {
-	rows := rowsBySecond{}
+// rowsNear reads the rows that may have been published in the minutes of some seconds.
+func (s *survey) rowsNear(ctx context.Context, seconds map[int64]bool) (rowsByMinute, error) {
+	rows, minutes := rowsByMinute{}, map[int64]bool{}
+	for second := range seconds {
+		minutes[minuteOf(time.Unix(second, 0))] = true
+	}
+	kept := map[int64]int{} // by second
 	return rows, s.eachPost(ctx, func(post archive.Record) error {
 		for offset := range zoneOffsets {
-			if at := post.Time.Unix(); seconds[post.Time.Add(offset).Unix()] && len(rows[at]) <= api.MaxOtherPosts {
-				rows[at] = append(rows[at], versionsOf(post)...)
+			if at := post.Time.Unix(); minutes[minuteOf(post.Time.Add(offset))] && kept[at] <= api.MaxOtherPosts {
+				rows[minuteOf(post.Time)] = append(rows[minuteOf(post.Time)], versionsOf(post)...)
+				kept[at]++
 				break
 			}
 		}
@@ -66,11 +71,13 @@ func versionsOf(post archive.Record) (versions []api.OtherPost) {
 }
 
 // othersAt returns the other rows as they would have been published at a post's time, the likeliest first.
-func (rows rowsBySecond) othersAt(post archive.Record) (others []api.OtherPost) {
+func (rows rowsByMinute) othersAt(post archive.Record) (others []api.OtherPost) {
 	size := 0
 	for offset := range zoneOffsets {
-		for _, v := range rows[post.Time.Add(-offset).Unix()] {
-			v.Time = v.Time.Add(offset)
+		for _, v := range rows[minuteOf(post.Time.Add(-offset))] {
+			if v.Time = v.Time.Add(offset); !mayShareASecond(v.Time, post.Time) {
+				continue
+			}
 			// An edit's earlier text may be that of any row.
 			if isCopy(api.Post{Text: v.Text, Time: v.Time}, post) || !post.Edited.IsZero() && v.Payload == nil {
 				continue

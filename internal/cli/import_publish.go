@@ -47,9 +47,9 @@ type importer struct {
 	peer      importTarget
 	key, name string
 	listings  *lru.Cache[int64, func() ([]api.Post, error)]
-	// waiting are the author's posts that were pending at the start, by their second.
+	// waiting are the author's posts that were pending at the start, by their minute.
 	waiting   map[int64][]api.Post
-	otherRows rowsBySecond
+	otherRows rowsByMinute
 
 	mu    sync.Mutex
 	state importState

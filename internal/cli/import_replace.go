@@ -20,16 +20,17 @@ var errCannotTell = api.Errorf(api.ErrUnavailable, "cannot tell what an earlier 
 // planFor looks at what the network has of a post.
 func (im *importer) planFor(ctx context.Context, found *survey, post archive.Record) (plan, error) {
 	var there []api.Post
-	for _, second := range found.secondsOf(post) {
-		posts, err := im.postsAt(ctx, second)
+	for _, minute := range minutesOf(post) {
+		posts, err := im.postsAt(ctx, minute)
 		if err != nil {
 			return plan{}, err
 		}
-		there = slices.Concat(there, posts, im.waiting[second.Unix()])
+		there = slices.Concat(there, posts, im.waiting[minute.Unix()])
 	}
 	p := found.plan(post, there)
 	p.draft.As, p.draft.Import = im.key, im.name
 	if p.draft.UnlessDeleted {
+		p.draft.MinutesMatch = post.Native == nil // Murmur's own times are exact
 		p.draft.DespiteDeletesOf = im.otherRows.othersAt(post)
 	}
 	return p, nil
@@ -43,27 +44,28 @@ func (im *importer) noteWaiting(ctx context.Context) error {
 		if w.Kind == api.PostWrite && w.Key == im.key {
 			post := api.Post{ID: strings.TrimSuffix(w.ID, api.RestoredSuffix), Text: w.Text, Time: w.Time, Payload: w.Payload}
 			post.Labels = w.Labels
-			im.waiting[w.Time.Unix()] = append(im.waiting[w.Time.Unix()], post)
+			im.waiting[minuteOf(w.Time)] = append(im.waiting[minuteOf(w.Time)], post)
 		}
 	}
 	return err
 }
 
-// postsAt lists the author's posts of one second. Records that share it share the listing, as they may be thousands.
-func (im *importer) postsAt(ctx context.Context, second time.Time) ([]api.Post, error) {
-	list := sync.OnceValues(func() ([]api.Post, error) { return im.list(ctx, second) })
-	if begun, ok, _ := im.listings.PeekOrAdd(second.Unix(), list); ok {
+// postsAt lists the author's posts of one minute. Records that share it share the listing, as they may be thousands.
+func (im *importer) postsAt(ctx context.Context, minute time.Time) ([]api.Post, error) {
+	list := sync.OnceValues(func() ([]api.Post, error) { return im.list(ctx, minute) })
+	if begun, ok, _ := im.listings.PeekOrAdd(minute.Unix(), list); ok {
 		list = begun
 	}
 	posts, err := list()
 	if err != nil {
-		im.listings.Remove(second.Unix())
+		im.listings.Remove(minute.Unix())
 	}
 	return posts, err
 }
 
-func (im *importer) list(ctx context.Context, second time.Time) (posts []api.Post, err error) {
-	query := fmt.Sprintf("from:%s since:%s until:%s", im.key, second.Format(time.RFC3339), second.Add(time.Second).Format(time.RFC3339))
+func (im *importer) list(ctx context.Context, minute time.Time) (posts []api.Post, err error) {
+	query := fmt.Sprintf("from:%s since:%s until:%s",
+		im.key, minute.Format(time.RFC3339), minute.Add(time.Minute).Format(time.RFC3339))
 	return api.AllMatches(ctx, im.peer.Search, query, math.MaxInt, errCannotTell)
 }
 

@@ -35,20 +35,28 @@ type plan struct {
 // It decides the post's mark and so its id, on which the other rows must have no bearing.
 func isTimed(post archive.Record) bool { return post.Dating == archive.Timed }
 
-// secondsOf lists the seconds in which the network may have a post already.
-func (s *survey) secondsOf(post archive.Record) (seconds []time.Time) {
+// minutesOf lists the minutes in which the network may have a post already.
+func minutesOf(post archive.Record) (minutes []time.Time) {
 	if isTimed(post) || len(post.Former) > 0 {
-		seconds = append(seconds, post.Time.Truncate(time.Second))
+		minutes = append(minutes, post.Time.Truncate(time.Minute))
 	}
 	for _, former := range post.Former {
-		if second := former.Time.Truncate(time.Second); !slices.ContainsFunc(seconds, second.Equal) {
-			seconds = append(seconds, second)
+		if minute := former.Time.Truncate(time.Minute); !slices.ContainsFunc(minutes, minute.Equal) {
+			minutes = append(minutes, minute)
 		}
 	}
-	return seconds
+	return minutes
 }
 
-// plan decides about a post, given those that the author has of its seconds.
+// minuteOf is the key under which the copies of a post meet. A spreadsheet drops the seconds.
+func minuteOf(at time.Time) int64 { return at.Truncate(time.Minute).Unix() }
+
+// mayShareASecond reports whether two times are in one second, or were before one of them lost its seconds.
+func mayShareASecond(a, b time.Time) bool {
+	return api.SameMoment(a.Truncate(time.Second), b.Truncate(time.Second), time.Minute)
+}
+
+// plan decides about a post, given those that the author has of its minutes.
 func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	if post.Native != nil {
 		return s.planNative(post, there)
@@ -60,16 +68,18 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	if marked {
 		p.draft.Payload = mark.Payload()
 	}
-	edited := !post.Edited.IsZero() && isTimed(post)
+	edited := (!post.Edited.IsZero() || post.MayBeEdited) && isTimed(post)
 
 	var same, older, unknown []api.Post
 	for _, other := range there {
 		its, hasMark := source.Parse(other.Payload)
 		switch related := marked && hasMark && its.ID == mark.ID; {
+		case other.Time.Unix() != post.Time.Unix() && s.holds(other.Text, other.Time):
+			// It is another post of this file, even if it has the same text.
 		case isCopy(other, post) && (!related || its.Edited >= mark.Edited):
 			same = append(same, other)
-		case other.Time.Unix() != post.Time.Unix():
-			// It only shares the time that an earlier release read.
+		case !mayShareASecond(other.Time, post.Time):
+			// It only shares the minute, or the time that an earlier release read.
 		case !isCopy(other, post) && s.holds(other.Text, other.Time):
 			// It is another post of this file.
 		case related && its.Edited >= mark.Edited:
@@ -87,7 +97,7 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	case len(same) > 0:
 		p.draft = offerOf(same[0])
 	case len(older) > 0:
-	case edited && s.isNewest && len(unknown) == 1:
+	case edited && s.isNewest && len(unknown) == 1 && mayReplace(post, unknown[0]):
 		older = unknown
 	case len(unknown) > 0 && (edited || marked && s.hasSeconds):
 		return plan{leftOut: maybeThere, rival: unknown[0].ID}
@@ -106,6 +116,11 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	}
 	p.draft.Replaces = p.older
 	return p
+}
+
+// mayReplace spares a post that only shares the minute, and one that is marked as another service's.
+func mayReplace(post archive.Record, other api.Post) bool {
+	return other.Time.Unix() == post.Time.Unix() && (!post.MayBeEdited || len(other.Payload) == 0)
 }
 
 // planNative keeps a post that is there already out of the import, or taking that back would delete the original.
@@ -133,7 +148,9 @@ func unmarkedVersions(post archive.Record) []archive.Version {
 }
 
 func isCopy(other api.Post, post archive.Record) bool {
-	return slices.ContainsFunc(unmarkedVersions(post), func(v archive.Version) bool { return other.Text == v.Text && api.SameMoment(other.Time, v.Time) })
+	return slices.ContainsFunc(unmarkedVersions(post), func(v archive.Version) bool {
+		return other.Text == v.Text && api.SameMoment(other.Time, v.Time, time.Minute)
+	})
 }
 
 // mayBeImported tells a copy that an import made from one that the member posted here too, which no import may take back.

@@ -14,11 +14,15 @@ import (
 var ErrDeleteUnknown = api.Errorf(api.ErrUnavailable, "too few replicas answer to tell whether the post was deleted")
 
 // DeletedAt gives the posts of some moment that an author has deleted, some perhaps twice. It ends with an error if there may be more.
-func (r *Reader) DeletedAt(ctx context.Context, author posting.Key, at time.Time) iter.Seq2[posting.ID, error] {
-	second := at.Truncate(time.Second)
-	low, top := posting.FirstAt(posting.OrderAt(second)), posting.LastAt(posting.OrderAt(second.Add(time.Second-time.Microsecond)))
+// unit is the coarsest for api.SameMoment.
+func (r *Reader) DeletedAt(
+	ctx context.Context, author posting.Key, at time.Time, unit time.Duration,
+) iter.Seq2[posting.ID, error] {
+	start := at.Truncate(unit)
+	low := posting.FirstAt(posting.OrderAt(start))
+	top := posting.LastAt(posting.OrderAt(start.Add(unit - time.Microsecond)))
 	isItsTombstone := func(v version) bool {
-		return v.Author == author && v.Kind == posting.Tombstone && api.SameMoment(v.ID.Time(), at)
+		return v.Author == author && v.Kind == posting.Tombstone && api.SameMoment(v.ID.Time(), at, unit)
 	}
 	return func(yield func(posting.ID, error) bool) {
 		for high := top; ; {
