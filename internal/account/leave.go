@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -21,10 +22,14 @@ func (a *Account) removeProfile(ctx context.Context, as string) (api.ProfileRece
 }
 
 func (a *Account) removeIdentity(ctx context.Context, name string) error {
+	name, meant, hasKey := strings.Cut(name, ":")
 	if name == "" {
 		return api.Errorf(api.ErrInvalid, "name the identity to remove")
 	}
 	return a.keyring.remove(ctx, name, func(author posting.Key, last bool) error {
+		if hasKey && meant != author.String() {
+			return api.Errorf(api.ErrConflict, "the name %q stands for another key, so nothing was removed", name)
+		}
 		defer a.purges.takeTurn()()
 		if last && (a.publisher.Writing(author) || a.purges.any(author, func(p *purge) bool { return p.Stage == running })) {
 			return errStillWriting(name)

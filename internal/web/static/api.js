@@ -19,6 +19,17 @@ export class APIError extends Error {
 
 const unreachable = () => new APIError({ code: "unreachable", message: "your peer does not answer" });
 
+/** @param {unknown} error @returns {APIError} */
+const asAPIError = (error) => (error instanceof APIError ? error : unreachable());
+
+/** Passes on the error of a step that can have changed nothing. @param {unknown} error */
+export function asHarmless(error) {
+  throw Object.assign(asAPIError(error), { isHarmless: true });
+}
+
+// A peer sends something on a stream every 15 s.
+const silenceMs = 35_000;
+
 // Well past the 2 s in which a peer answers, since making a key can take a slow device a while.
 const timeoutMs = { GET: 10_000, other: 120_000 };
 
@@ -28,14 +39,14 @@ let peerAddress;
 /** Comes before every request, since a hidden tab does not notice that its peer has stopped. */
 async function demandProof(token, signal) {
   if (!crypto.subtle || !token) return; // a browser offers it only on a page from localhost
-  const proof = await challenge(token, signal);
+  const proof = await challenge(token, AbortSignal.any([signal, AbortSignal.timeout(timeoutMs.GET)]));
   if (proof && !proof.holds) throw new APIError({ code: "unauthorized", message: "this peer does not accept the token" });
   if (!proof || proof.address !== (peerAddress ??= proof.address)) throw unreachable();
 }
 
 async function open(method, path, { query, body, signal }) {
   const token = sessionStorage.getItem(tokenKey);
-  await demandProof(token, signal);
+  await demandProof(token, signal).catch(asHarmless);
   const response = await fetch(query ? `${path}?${new URLSearchParams(query)}` : path, {
     method,
     signal,
@@ -57,20 +68,26 @@ export async function call(method, path, { query, body, signal } = {}) {
     const response = await open(method, path, { query, body, signal: signal ? AbortSignal.any([signal, timeout]) : timeout });
     return await response.json();
   } catch (error) {
-    throw error instanceof APIError ? error : unreachable();
+    if (method === "GET") asHarmless(error);
+    throw asAPIError(error);
   }
 }
 
 /**
- * Passes on each server-sent event of a live search, until the stream ends.
+ * Passes on each server-sent event of a live search, until the stream ends or falls silent.
  * EventSource cannot do this job, as it cannot send the token in a header.
  */
 export async function follow(query, signal, onEvent) {
-  const response = await open("GET", "/v1/search/live", { query, signal });
+  const silent = new AbortController();
+  const inTime = (step) => {
+    const timer = setTimeout(() => silent.abort(), silenceMs);
+    return step.finally(() => clearTimeout(timer));
+  };
+  const response = await inTime(open("GET", "/v1/search/live", { query, signal: AbortSignal.any([signal, silent.signal]) }));
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let rest = "";
   let event = "";
-  for (let chunk; !(chunk = await reader.read()).done; ) {
+  for (let chunk; !(chunk = await inTime(reader.read())).done; ) {
     const lines = (rest + chunk.value).split("\n");
     rest = lines.pop();
     for (const line of lines) {
@@ -86,7 +103,7 @@ export const explain = ({ message }) => `${message.charAt(0).toUpperCase()}${mes
 const refusals = ["invalid", "unauthorized", "forbidden", "not_found", "conflict", "too_large", "rate_limited"];
 
 /** After any other error a write may have been made all the same. */
-export const isRefusal = ({ code }) => refusals.includes(code);
+export const isRefusal = ({ code, isHarmless }) => isHarmless || refusals.includes(code);
 
 export const notConfirmed = "Not confirmed: it may have gone through.";
 

@@ -4,7 +4,7 @@ import { call, explain, isRefusal, notConfirmed } from "./api.js";
 import { confirmFirst } from "./confirm.js";
 import { noteCancelledDelete, noteDeleted } from "./deleted.js";
 import { button, byId, count, repeat, setText, showError } from "./dom.js";
-import { choose, chosenName, drawChoice, loadIdentities, shownIn } from "./identity.js";
+import { choose, chosenIdentity, drawChoice, identityNamed, isSameIdentity, loadIdentities, shownIn } from "./identity.js";
 import { keep, kept } from "./kept.js";
 import { payloadFrom, payloadText } from "./payload.js";
 import { loadPending, pendingWrites } from "./outbox.js";
@@ -17,10 +17,14 @@ const appData = byId("draft-payload");
 const tracked = new Map(); // the lines of pending posts and deletes, by the post's id
 let sending = false;
 let retryAt = 0;
+let doubtLine = null; // tells of a try from before a reload
+
+const hasText = () => draft.value.trim() !== "";
+const isAnyInDoubt = () => kept("tries")?.length > 0;
 
 export function startCompose() {
   byId("open-compose").addEventListener("click", () => {
-    if (!draft.value.trim() && !sending) setReply(null);
+    if (!hasText() && !sending) setReply(null);
     openCompose();
   });
   byId("no-reply").addEventListener("click", () => {
@@ -29,27 +33,31 @@ export function startCompose() {
   });
   byId("compose").addEventListener("submit", publish);
   byId("post-as").addEventListener("change", ({ target }) => {
-    keep("draft-as", draft.value.trim() ? target.value : null);
+    setAuthor(shownIn(target));
     choose(target.value);
   });
   draft.value = kept("draft") ?? "";
-  draft.addEventListener("input", () => {
-    keep("draft-as", byId("post-as").value); // only the member gives a draft to another identity
-    setDraft(draft.value);
-  });
+  draft.addEventListener("input", () => setDraft(draft.value));
   appData.value = kept("draft-payload") ?? "";
   appData.addEventListener("input", () => setAppData(appData.value));
   draft.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) byId("publish").click();
   });
   document.addEventListener("cancelled", ({ detail: { id } }) => tracked.get(id)?.dismiss());
+  if (!isAnyInDoubt()) return;
+  doubtLine = addActivity(kept("tries").at(-1).post.text);
+  doubtLine.show("unconfirmed", `${notConfirmed} Post the draft again as it is: it will not be posted twice.`);
 }
 
 function setDraft(text) {
   if (draft.value !== text) draft.value = text;
   keep("draft", text);
   // Whatever is typed next is another post, even if its words are the same.
-  if (!text.trim()) for (const name of ["tries", "draft-as"]) keep(name, null);
+  if (!text.trim()) {
+    keep("tries", null);
+    doubtLine?.show("unconfirmed", notConfirmed);
+    doubtLine = null;
+  }
   setText(byId("compose-error"), "");
   drawControls();
 }
@@ -60,37 +68,64 @@ function setReply(reply) {
   drawControls();
 }
 
-/** Opens the draft as an answer to a post with this text. */
-export function replyTo(about, labels) {
-  if (!sending) setReply({ about, labels });
-  openCompose();
-}
-
 function setAppData(text) {
   if (appData.value !== text) appData.value = text;
   keep("draft-payload", text);
 }
 
-/** Keeps the words of a post within reach, for the identity of that name. */
-export function draftButton(label, line, name, { text, payload, labels }) {
+/** @typedef {import("./identity.js").Identity} Identity */
+
+/** Gives the draft to an identity. App data without a text is a leftover, which no other inherits. @param {Identity} identity */
+function setAuthor(identity) {
+  const before = kept("draft-author");
+  if (!hasText() && before && !isSameIdentity(before, identity)) setAppData("");
+  keep("draft-author", identity);
+}
+
+/** @param {string[]} [labels] */
+const hasLabels = (labels = []) => labels.join() === (kept("draft-reply")?.labels ?? []).join();
+
+/** There is one draft, and only the member changes whose it is or what it answers. @param {string} label */
+function showWaitingDraft(label) {
+  holdDraft(`This is your unsent draft from before. Post it or empty it, and then choose “${label}” again.`);
+}
+
+/** Opens the draft as an answer to a post with this text. */
+export function replyTo(about, labels) {
+  if (hasText() && !hasLabels(labels)) return showWaitingDraft("Reply");
+  if (!sending) setReply({ about, labels });
+  openCompose();
+}
+
+/** Keeps the words of a post within reach, for its author. */
+export function draftButton(label, line, identity, { text, payload, labels }) {
+  const fitsDraft = () => isSameIdentity(author(), identity) && hasLabels(labels) && appData.value === payloadText(payload);
   return button(label, () => {
     if (sending) return openCompose(); // its reply would empty the draft
+    if (hasText() && !fitsDraft()) return showWaitingDraft(label);
     line.dismiss();
-    setDraft([draft.value, text].filter(Boolean).join("\n"));
-    if (payload) setAppData(payloadText(payload));
-    if (labels) setReply({ labels });
-    keep("draft-as", name);
-    openCompose();
+    setAuthor(identity);
+    setDraft([hasText() && draft.value, text].filter(Boolean).join("\n"));
+    setAppData(payloadText(payload));
+    setReply(labels ? { labels } : null);
+    openCompose(identity);
   });
 }
 
-function openCompose() {
-  if (!kept("tries")?.length) setText(byId("compose-error"), ""); // a try that is in doubt still matters
-  drawChoice(byId("post-as"), kept("draft-as") ?? chosenName());
+/** @returns {Identity} */
+const author = () => (hasText() && kept("draft-author")) || chosenIdentity();
+
+function openCompose(identity = author()) {
+  if (!isAnyInDoubt()) setText(byId("compose-error"), "");
+  drawChoice(byId("post-as"), identity);
+  setAuthor(shownIn(byId("post-as")));
   appData.closest("details").open = appData.value !== "";
   drawControls();
   byId("compose-dialog").showModal();
 }
+
+const waitingNote = "Waiting for your peer. You can close this: the outcome will be shown.";
+const doubtNote = "An earlier try may be public. A draft that you change or empty makes a second post.";
 
 function drawControls() {
   const length = [...draft.value].length;
@@ -102,7 +137,9 @@ function drawControls() {
   setText(byId("draft-length"), `${length} / ${maxChars}${length > maxChars ? `: ${count(length - maxChars, "character")} too many` : ""}`);
   byId("draft-length").classList.toggle("bad", length > maxChars);
   setText(byId("retry-wait"), wait > 0 ? `Try again in ${duration(wait)}` : "");
-  byId("publish").disabled = sending || length > maxChars || !draft.value.trim();
+  setText(byId("compose-note"), sending ? waitingNote : doubtNote);
+  byId("compose-note").hidden = !sending && !isAnyInDoubt();
+  byId("publish").disabled = sending || length > maxChars || !hasText();
   byId("no-reply").disabled = byId("post-as").disabled = draft.readOnly = appData.readOnly = sending;
   return wait > 0;
 }
@@ -110,10 +147,10 @@ function drawControls() {
 const duration = (seconds) => (seconds < 120 ? `${seconds} s` : `${Math.ceil(seconds / 60)} min`);
 
 /** Every try at a post has one request id, so that the peer makes it once. isInDoubt says that one may have gone through. */
-function tryAt(content, name) {
+function tryAt(content, identity) {
   const isSame = ({ request_id, ...other }) => JSON.stringify(other) === JSON.stringify(content);
-  const earlier = kept("tries")?.find((one) => one.name === name && isSame(one.post));
-  return earlier ?? { name, post: { ...content, request_id: crypto.getRandomValues(new Uint32Array(4)).join("-") } };
+  const earlier = kept("tries")?.find((one) => isSameIdentity(one, identity) && isSame(one.post));
+  return earlier ?? { ...identity, post: { ...content, request_id: crypto.getRandomValues(new Uint32Array(4)).join("-") } };
 }
 
 function keepTry(attempt) {
@@ -124,13 +161,12 @@ function keepTry(attempt) {
 async function publish(event) {
   event.preventDefault();
   const identity = shownIn(byId("post-as"));
-  const attempt = tryAt({ text: draft.value, payload: payloadFrom(appData.value) || undefined, labels: kept("draft-reply")?.labels }, identity.name);
+  const attempt = tryAt({ text: draft.value, payload: payloadFrom(appData.value) || undefined, labels: kept("draft-reply")?.labels }, identity);
   sending = true;
   retryAt = 0;
   setText(byId("compose-error"), "");
   draft.focus(); // the button is about to be disabled
   drawControls();
-  keep("draft-as", identity.name);
   keepTry({ ...attempt, isInDoubt: true });
   try {
     await conclude(attempt, await sendPost(identity, attempt.post));
@@ -144,6 +180,7 @@ async function publish(event) {
 }
 
 async function conclude(attempt, receipt) {
+  if (attempt.isInDoubt) doubtLine?.dismiss();
   if (receipt.state === "deleted") {
     keepTry({ ...attempt, isInDoubt: false });
     return holdDraft("This post was made, and has been deleted or cancelled since. Posting it again makes a new one.");
@@ -170,15 +207,19 @@ function whyNotPosted(error, { isInDoubt }) {
 
 const heldNote = "Your peer is holding it back. Publish or cancel it under “pending”.";
 
-function track({ name, post, isInDoubt }, first) {
+/** @param {unknown[]} [shards] */
+const storedNote = (shards) => (shards?.length > 0 ? `Stored on ${count(shards.length, "shard")}.` : "Stored among your posts. It has no word to be found by.");
+
+function track({ post, isInDoubt, ...sentAs }, first) {
+  const identity = sentAs.key ? sentAs : identityNamed(sentAs.name); // a first post has just made the key
   const line = addActivity(post.text);
   // The receipt may be that of a try from long ago.
   const once = isInDoubt ? ` Your tries made one post, dated ${new Date(first.time).toLocaleString()}.` : "";
-  const another = isInDoubt ? draftButton("Post another", line, name, post) : null;
+  const another = isInDoubt ? draftButton("Post another", line, identity, post) : null;
   const show = ({ state, shards, held }) => {
-    const note = { saved: `Stored on ${count(shards?.length ?? 0, "shard")}.`, pending: held ? heldNote : pendingNote }[state];
+    const note = { saved: storedNote(shards), pending: held ? heldNote : pendingNote }[state];
     if (note) line.show(state, note + once, another);
-    else line.show("cancelled", "It has been cancelled or deleted.", draftButton("Edit again", line, name, post));
+    else line.show("cancelled", "It has been cancelled or deleted.", draftButton("Edit again", line, identity, post));
     return state;
   };
   if (show(first) === "pending") follow(first.id, line, async () => show(await call("GET", `/v1/posts/${first.id}`)));

@@ -4,6 +4,8 @@ import { element } from "./dom.js";
 import { keep, kept } from "./kept.js";
 import { fingerprint } from "./names.js";
 
+/** @typedef {{name: string, key?: string, isOwn?: boolean}} Identity */
+
 const chosenKey = "murmur-identity";
 export const defaultName = "default"; // the peer makes it on first use
 
@@ -41,6 +43,14 @@ export const identityNamed = (name) => all().find((identity) => identity.name ==
 
 export const ownerOf = (key) => all().find((identity) => identity.key === key);
 
+/** Only an identity that is yet to be made, or to be listed, goes by its name. @param {Identity} identity */
+export const keyOrName = ({ name, key }) => key ?? name;
+
+/** An identity can gain a key, but neither change nor lose one. @param {Identity} before @param {Identity} now */
+export const isSameIdentity = (before, now) => (before.key ? before.key === now.key : before.name === now.name);
+
+export const chosenIdentity = () => identityNamed(chosenName());
+
 export const labelOf = ({ name, key, isOwn }) => (key ? `${isOwn ? "key file" : name} (${fingerprint(key)})` : name);
 
 export const chosenName = () => sessionStorage.getItem(chosenKey);
@@ -55,13 +65,16 @@ export function unchoose(name) {
   if (chosenName() === name) choose(defaultName);
 }
 
-/** Fills a labelled <select> with the identities. It is hidden while there has only been one to choose. */
+/** Fills a labelled <select> with the identities, and with the chosen one even if it is gone. It is hidden while there has only been one. */
 export function drawChoice(select, chosen) {
-  const names = new Set([defaultName, ...all().map(({ name }) => name), chosen]);
-  select.replaceChildren(...[...names].map(identityNamed).map((identity) =>
-    Object.assign(element("option", { value: identity.name }, labelOf(identity)), { identity })));
-  select.value = chosen;
-  select.closest("label").hidden = names.size === 1 && localStorage.getItem(chosenKey) === null;
+  const listed = [...new Set([defaultName, ...all().map(({ name }) => name)])].map(identityNamed);
+  const option = (identity, note = "") => Object.assign(element("option", { value: identity.name }, labelOf(identity), note), { identity });
+  const sameKey = listed.filter((one) => isSameIdentity(chosen, one));
+  const at = listed.indexOf(sameKey.find(({ name }) => name === chosen.name) ?? sameKey[0]);
+  select.replaceChildren(...listed.map((one) => option(one)));
+  if (at < 0) select.append(option(chosen, chosen.key && !chosen.isOwn && areIdentitiesKnown() ? ", removed" : ""));
+  select.selectedIndex = at < 0 ? listed.length : at;
+  select.closest("label").hidden = select.length === 1 && localStorage.getItem(chosenKey) === null;
 }
 
 /** The identity as the member sees it there, though its name may since have gone to another key. */

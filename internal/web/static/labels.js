@@ -11,10 +11,12 @@ const labelValue = ({ labels = [] }, name) => labels.find((label) => label.start
 /** @param {Post} post */
 export const isMuteList = ({ text, labels = [] }) => !text && labels.includes("has:mutes");
 
+/** A reply that names no thread has one that this page cannot know. @param {Post} post */
+const threadOf = (post) => labelValue(post, "root") ?? (labelValue(post, "reply") ? null : post.id);
+
 /** The labels of a reply, by which its parent, its thread and the parent's author find it. @param {Post} parent */
 function replyLabels(parent) {
-  // A reply that names no thread has one that this page cannot know.
-  const root = labelValue(parent, "root") ?? (labelValue(parent, "reply") ? null : parent.id);
+  const root = threadOf(parent);
   return [`reply:${parent.id}`, ...(root ? [`root:${root}`] : []), `to:${parent.author}`];
 }
 
@@ -28,7 +30,7 @@ export function labelLine(post) {
     button("Reply", () => replyTo(post.text, replyLabels(post)), { class: "plain answer" }),
     searchLink(`reply:${post.id}`, "Replies", { class: "replies" }),
     link("reply", "post:", "In reply to"),
-    link("root", "root:", "Thread"),
+    threadOf(post) && searchLink(`root:${threadOf(post)}`, "Thread", { class: "root" }),
     labelValue(post, "root") !== labelValue(post, "reply") && link("root", "post:", "First post"),
     link("quote", "post:", "Quoted post"));
 }

@@ -4,7 +4,7 @@ import { call } from "./api.js";
 import { confirmFirst } from "./confirm.js";
 import { noteDeleted } from "./deleted.js";
 import { button, byId, count, element, sleep } from "./dom.js";
-import { identityNamed, labelOf, listOwnKey, loadIdentities, unchoose } from "./identity.js";
+import { labelOf, listOwnKey, loadIdentities, unchoose } from "./identity.js";
 import { forgetKey, writeWithKey } from "./ownkey.js";
 import { loadPending, pendingWrites } from "./outbox.js";
 import { postsOfOwnKey, sendDelete } from "./writes.js";
@@ -124,10 +124,7 @@ function removeOwnKey(line, key) {
 }
 
 async function removeIdentity(line, { name, key }) {
-  await loadIdentities();
-  // This route takes only a name.
-  if (identityNamed(name).key !== key) return line.show("failed", "That name no longer stands for this key, so nothing was removed.");
-  await call("DELETE", `/v1/identities/${encodeURIComponent(name)}`);
+  await call("DELETE", `/v1/identities/${encodeURIComponent(name)}:${key}`);
   line.show("deleted", "Its secret is erased from this peer.");
   unchoose(name);
   await loadIdentities().catch(() => {}); // the next poll will do

@@ -3,24 +3,27 @@ import { addActivity, pendingNote } from "./activity.js";
 import { call } from "./api.js";
 import { confirmFirst } from "./confirm.js";
 import { button, byId, count, element, unlessDoubled } from "./dom.js";
-import { chosenName, identityNamed, loadIdentities } from "./identity.js";
+import { chosenIdentity, chosenName, keyOrName, loadIdentities } from "./identity.js";
 import { drawMutes, followedLists, loadMuted, ownMutes } from "./mute.js";
 import { fingerprint, nameLabel } from "./names.js";
 
 export function startMuteLists() {
-  byId("publish-mutes").addEventListener("click", () => confirmFirst({
-    question: "Publish whom you have muted?",
-    about: `Anyone can then read these ${count(ownMutes().length, "key")}. Later mutes stay private until you publish again.`,
-    verb: "Publish",
-    identity: identityNamed(chosenName()),
-  }, () => publish("PUT")));
-  byId("withdraw-mutes").addEventListener("click", () => publish("DELETE"));
+  byId("publish-mutes").addEventListener("click", () => {
+    const identity = chosenIdentity();
+    confirmFirst({
+      question: "Publish whom you have muted?",
+      about: `Anyone can then read these ${count(ownMutes().length, "key")}. Later mutes stay private until you publish again.`,
+      verb: "Publish",
+      identity,
+    }, () => publish("PUT", identity));
+  });
+  byId("withdraw-mutes").addEventListener("click", () => publish("DELETE", chosenIdentity()));
 }
 
 /** Fills the part of the profile dialog that is about mutes. */
 export async function listMutes() {
   await Promise.allSettled([loadMuted(), loadIdentities()]); // those that were known before will do
-  const { key, isOwn } = identityNamed(chosenName());
+  const { key, isOwn } = chosenIdentity();
   drawMutes(byId("muted"));
   byId("followed-mutes").replaceChildren(...followedLists().map((list) =>
     element("li", { class: "row" },
@@ -48,12 +51,12 @@ async function follow(publisher, method) {
   await listMutes();
 }
 
-/** @param {"PUT" | "DELETE"} method */
-async function publish(method) {
+/** @param {"PUT" | "DELETE"} method @param {import("./identity.js").Identity} identity */
+async function publish(method, identity) {
   const line = addActivity("Your public list of mutes");
   line.show("pending", "Sending…");
   try {
-    const { state, listed } = await call(method, "/v1/published-mutes", { query: { as: chosenName() } });
+    const { state, listed } = await call(method, "/v1/published-mutes", { query: { as: keyOrName(identity) } });
     const outcome = listed > 0 ? `It has ${count(listed, "key")}.` : "You have none now.";
     line.show(state, state === "pending" ? `${outcome} ${pendingNote}` : outcome);
   } catch (error) {

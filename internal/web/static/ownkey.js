@@ -1,5 +1,5 @@
 // Signs with an Ed25519 key from a file. The peer never sees the secret, and the page keeps it only in memory.
-import { APIError, call } from "./api.js";
+import { APIError, asHarmless, call } from "./api.js";
 import { base64Of, bytesOf, hexOf } from "./payload.js";
 
 const maxFileBytes = 4096;
@@ -29,7 +29,7 @@ export async function writeWithKey(key, write) {
   const secret = secrets.get(key);
   if (!secret) throw refusal("this tab no longer has the key; open its file again under Profile");
   for (let overtaken; ; ) {
-    const prepared = await call("POST", "/v1/writes/prepare", { body: { key, ...write } });
+    const prepared = await call("POST", "/v1/writes/prepare", { body: { key, ...write } }).catch(asHarmless);
     try {
       return await signAndSubmit(secret, prepared);
     } catch (error) {

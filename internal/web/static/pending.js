@@ -107,12 +107,12 @@ async function cancel(write) {
 /** A line in the tray that keeps the write's words within reach. */
 function lineFor(write) {
   const line = addActivity(describe(write));
-  const name = write.as || write.key;
+  const identity = { name: write.as || write.key, key: write.key, isOwn: !write.as };
   let action = null;
-  if (write.kind === "post") action = draftButton("Edit again", line, name, write);
+  if (write.kind === "post") action = draftButton("Edit again", line, identity, write);
   // An empty field may be one that the edit did not name, and must not wipe anything out.
   const named = Object.entries(write.profile ?? {}).filter(([, value]) => value);
-  if (named.length > 0) action = editButton(line, name, Object.fromEntries(named));
+  if (named.length > 0) action = editButton(line, identity, Object.fromEntries(named));
   return { ...line, show: (state, text) => line.show(state, text, action) };
 }
 

@@ -2,7 +2,7 @@
 import { addActivity, pendingNote } from "./activity.js";
 import { call, explain, isRefusal, whyFailed } from "./api.js";
 import { button, byId, setText, showError, sleep } from "./dom.js";
-import { areIdentitiesKnown, choose, chosenName, defaultName, drawChoice, identityNamed, labelOf, listOwnKey, loadIdentities } from "./identity.js";
+import { areIdentitiesKnown, choose, chosenName, defaultName, drawChoice, identityNamed, keyOrName, labelOf, listOwnKey, loadIdentities, ownerOf } from "./identity.js";
 import { keep, kept } from "./kept.js";
 import { clearLeaving, drawLeaving } from "./leave.js";
 import { listMutes } from "./mutelists.js";
@@ -22,10 +22,10 @@ let form = null;
 export function startProfile() {
   byId("open-profile").addEventListener("click", openProfile);
   for (const [name, field] of Object.entries(fields)) {
-    field.addEventListener("input", () => keep(editsOf(chosenName()), { ...kept(editsOf(chosenName())), [name]: field.value }));
+    field.addEventListener("input", () => keep(editsOf(form.identity), { ...kept(editsOf(form.identity)), [name]: field.value }));
   }
   byId("discard-profile").addEventListener("click", () => {
-    keep(editsOf(chosenName()), null);
+    if (form) keep(editsOf(form.identity), null);
     load();
   });
   byId("identity").addEventListener("change", ({ target }) => {
@@ -41,12 +41,14 @@ function openProfile() {
   load();
 }
 
-/** Keeps the words of an edit within reach, for the identity of that name. */
-export function editButton(line, name, change) {
+/** Keeps the words of an edit within reach, for its identity. */
+export function editButton(line, identity, change) {
   return button("Edit again", () => {
+    const owner = identity.isOwn ? identity : ownerOf(identity.key);
+    if (!owner) return line.show("failed", `${labelOf(identity)} has been removed from this peer.`);
     line.dismiss();
-    keep(editsOf(name), { ...change, ...("payload" in change && { payload: payloadText(change.payload) }), ...kept(editsOf(name)) });
-    choose(name);
+    keep(editsOf(identity), { ...change, ...("payload" in change && { payload: payloadText(change.payload) }), ...kept(editsOf(identity)) });
+    choose(owner.name);
     openProfile();
   });
 }
@@ -66,7 +68,16 @@ async function useKeyFile({ target }) {
   }
 }
 
-const editsOf = (identity) => `profile-${identity}`;
+const editsOf = (identity) => `profile-${keyOrName(identity)}`;
+
+/** Returns an identity's unsaved edits. Those typed before its key was known become that key's. */
+function takeEdits(identity) {
+  const byName = editsOf({ name: identity.name });
+  const early = kept(byName);
+  keep(byName, null);
+  if (early) keep(editsOf(identity), { ...kept(editsOf(identity)), ...early });
+  return kept(editsOf(identity));
+}
 
 function setBusy(busy) {
   byId("profile-fields").disabled = byId("save-profile").disabled = busy;
@@ -117,7 +128,7 @@ async function read(signal) {
 function fillForm({ identity, loaded, hasFailed }, signal) {
   form = { identity, loaded, inDoubt: {} };
   drawLeaving(identity, removeProfile, signal);
-  const edits = kept(editsOf(chosenName()));
+  const edits = takeEdits(identity);
   for (const [name, field] of Object.entries(fields)) field.value = edits?.[name] ?? loaded?.[name] ?? "";
   fields.payload.closest("details").open ||= fields.payload.value !== ""; // the member may have opened it meanwhile
   byId("unsaved").hidden = !edits;
@@ -129,7 +140,7 @@ const pendingProfiles = (key) => pendingWrites("profile").filter((write) => writ
 
 function drawIdentity() {
   const identity = identityNamed(chosenName());
-  drawChoice(byId("identity"), identity.name);
+  drawChoice(byId("identity"), identity);
   clearLeaving(identity);
   setText(byId("own-key"), aboutKey(identity));
   return identity;
@@ -158,15 +169,15 @@ async function save(event) {
   const { identity } = saving;
   const changes = changesIn(saving);
   const subject = `@${changes.username ?? saving.loaded.username}`;
-  const sent = JSON.stringify(kept(editsOf(identity.name)));
+  const sent = JSON.stringify(kept(editsOf(identity)));
   byId("save-profile").disabled = true;
   try {
     const receipt = await sendProfile(identity, changes);
-    if (JSON.stringify(kept(editsOf(identity.name))) === sent) keep(editsOf(identity.name), null);
+    if (JSON.stringify(kept(editsOf(identity))) === sent) keep(editsOf(identity), null);
     await Promise.allSettled([loadIdentities(), loadPending()]); // a first profile has just made the key
     if (form === saving) byId("profile-dialog").close();
     else if (chosenName() === identity.name && byId("profile-dialog").open) load(); // it was read before this change
-    trackProfile(addActivity(subject), identity.name, changes, receipt);
+    trackProfile(addActivity(subject), identity, changes, receipt);
   } catch (error) {
     const wasInDoubt = Object.keys(saving.inDoubt).length > 0;
     const ifRefused = wasInDoubt ? "This try was refused, but an earlier one may have gone through." : "Not saved.";
@@ -179,7 +190,7 @@ async function save(event) {
 }
 
 /** A profile has no receipt to read again. It is saved if it has left the outbox and the peer shows its outcome. */
-export function trackProfile(line, name, change, { key, version, state }) {
+export function trackProfile(line, identity, change, { key, version, state }) {
   const savedNote = `Your profile is ${change.remove ? "removed" : "updated"}.`;
   const isIn = (profile) => profile?.version === version || Object.entries(change).every(([field, value]) => profile && (profile[field] ?? "") === value);
   line.show(state, state === "pending" ? pendingNote : savedNote);
@@ -193,11 +204,11 @@ export function trackProfile(line, name, change, { key, version, state }) {
       return "pending";
     }
     if (change.remove ? !profile : isIn(profile)) line.show("saved", savedNote);
-    else line.show("ended", "Your profile does not have this change. It was cancelled, or a later one took its place.", change.remove ? null : editButton(line, name, change));
+    else line.show("ended", "Your profile does not have this change. It was cancelled, or a later one took its place.", change.remove ? null : editButton(line, { ...identity, key }, change));
   });
 }
 
 async function removeProfile(line, identity) {
   const change = { remove: true };
-  trackProfile(line, identity.name, change, await sendProfile(identity, change));
+  trackProfile(line, identity, change, await sendProfile(identity, change));
 }

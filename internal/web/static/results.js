@@ -56,6 +56,7 @@ export class Results {
   #gaps = false; // some page lacked a shard
   #isUnsure = false; // it keeps a post that the last answer lacked, and need not have held yet
   #isCutShort = false; // the page that the member last asked for ran out of time
+  #isFromBefore = false; // the member has come back to it, and no answer has come since
   #failure = null;
   #place = null;
 
@@ -70,6 +71,7 @@ export class Results {
     if (this.#answer) {
       // Of the others the page may have shown a newer profile, and forgotten it.
       if (this.kind === "people") this.#results = this.#results.filter((result) => result.isMuted || isRemembered(result.key));
+      this.#isFromBefore = true;
       this.draw();
       renewLabels(list);
       this.#place.focus?.focus({ preventScroll: true });
@@ -110,14 +112,24 @@ export class Results {
     if (this.#stale) return;
     const began = Date.now();
     list.ariaBusy = !this.#answer;
-    const pages = await this.#load(null, (results) => this.#reaches(results) || this.#isTooMany(results));
+    // Pages from the very top would not get as far as the list, so they begin at its first post.
+    const first = this.#overgrown && this.#results.find(({ id }) => !this.#held.has(id));
+    const pages = await this.#load(null, (results) => this.#reaches(results) || this.#isTooMany(results), first);
     if (!pages) return;
+    if (pages.gaps || mayLack(pages.answer)) this.#forgetUnconfirmed(pages.results);
+    this.#isFromBefore = false;
     const fellShort = pages.answer.next !== null && !this.#reaches(pages.results);
     const account = this.#answer;
-    this.#overgrown = fellShort && this.#isTooMany(pages.results);
-    if (!this.#overgrown) this.#mend(pages, began, fellShort);
+    if (!this.#overgrown && fellShort && this.#isTooMany(pages.results)) this.#overgrown = this.#stale = true;
+    else this.#mend(pages, began, fellShort);
     if (isRoutine && !account.partial && !this.#answer.partial) this.#answer = { ...account, next: this.#answer.next };
     this.#settle();
+  }
+
+  /** Nobody watched the list while the member was away, so what no answer confirms may be long gone. */
+  #forgetUnconfirmed(found) {
+    const ids = new Set(found.map(idOf));
+    if (this.#isFromBefore) this.#results = this.#results.filter((result) => ids.has(idOf(result)));
   }
 
   /** Says whether pages from the top go as far as the list does. */
@@ -139,10 +151,11 @@ export class Results {
     // Pages end lower with each new post. The list keeps its end and its cursor, or it would grow at both ends.
     // Only a short list, or the first whole answer after a partial one, may move it.
     const canKeepEnd = this.#answer?.next && (isWhole ? !this.#gaps && !mayLack(this.#answer) : gaps && before.length >= pageSize);
-    const found = canKeepEnd ? this.#upToEnd(results) : results;
+    const found = canKeepEnd || (this.#overgrown && this.#answer.next) ? this.#upToEnd(results) : results;
     // A new search for people would move the one whom the member has just opened to the top.
     const inOrder = new Set(this.#gaps ? [] : found.map(idOf));
-    this.#answer = fellShort || found.length < results.length ? { ...answer, next: this.#answer.next } : answer;
+    const keepsCursor = fellShort || found.length < results.length || this.#overgrown; // those pages are of another query
+    this.#answer = keepsCursor ? { ...answer, next: this.#answer.next } : answer;
     // What lengthens the list at its end is not new, and must not make it look overgrown.
     this.#asked += this.#oldest ? found.filter((post) => isNewer(this.#oldest, post)).length : 0;
     this.#asked ||= found.length;
@@ -195,8 +208,8 @@ export class Results {
     return results.length >= this.#asked + maxUnasked;
   }
 
-  /** Reads pages from a cursor until there are enough. Returns nothing if that failed or is no longer wanted. */
-  async #load(cursor, isEnough) {
+  /** Reads pages from a cursor, or from the post first, until there are enough. Returns nothing if that failed or is no longer wanted. */
+  async #load(cursor, isEnough, first) {
     this.#loading?.abort();
     const { signal } = (this.#loading = new AbortController());
     const pages = { results: [], gaps: false, answer: null };
@@ -204,7 +217,7 @@ export class Results {
     clearTimeout(this.#retry.timer);
     try {
       for (let goesOn = true; goesOn; ) {
-        const answer = (pages.answer = await this.#page(cursor, signal));
+        const answer = (pages.answer = await this.#page(cursor, signal, first));
         pages.results.push(...answer.results, ...(answer.muted ?? []).map((key) => ({ key, isMuted: true })));
         pages.gaps ||= lacksShard(answer);
         // While a shard is missing, pages are empty and never end.
@@ -219,16 +232,17 @@ export class Results {
     this.#loading = null;
     this.#failure = failure;
     list.ariaBusy = false;
+    if (failure) this.#forgetUnconfirmed([]);
     return failure ? this.#settle() : pages;
   }
 
-  async #page(cursor, signal) {
+  async #page(cursor, signal, first) {
     const { path, query } = this.#request();
+    if (first) query.q = `until:${new Date(Date.parse(first.time) + 1).toISOString()} ${query.q}`;
     const [date, moment] = [Date.now(), performance.now()];
-    // Suggestions cost searches, so a list that is read again keeps those that it has.
-    const isRepeat = path === "/v1/search" && this.#answer?.results.length === 0 && !this.#answer.partial;
+    // Suggestions cost searches, so a list that is read again asks for them only if it has some to check.
+    const isRepeat = path === "/v1/search" && this.#answer?.results.length === 0 && !this.#answer.partial && !this.#answer.suggestions?.length;
     const answer = await call("GET", path, { query: { ...query, ...(cursor && { cursor }), ...(isRepeat && { suggest: false }) }, signal });
-    if (isRepeat) answer.suggestions = this.#answer?.suggestions;
     for (const result of answer.results) {
       if (this.kind === "people") remember(result.key, result, moment);
       else noteFound(result.id, date);
@@ -263,7 +277,7 @@ export class Results {
   }
 
   #goOver() {
-    if (!document.hidden && !this.#isOutOfReach()) this.refresh({ isRoutine: true });
+    if (!document.hidden && (this.#overgrown || !this.#isOutOfReach())) this.refresh({ isRoutine: true });
   }
 
   /** Says that pages from the top would not get as far as the list does. */
@@ -369,8 +383,9 @@ export class Results {
     this.#extendTo([post]);
     this.#holdNewerThan(before);
     this.#overgrown = this.#isTooMany(this.#results);
-    if (this.#overgrown && !isBeingRead()) this.showNewer();
-    else this.draw();
+    if (this.#overgrown && !isBeingRead()) return this.showNewer();
+    this.draw();
+    if (this.#overgrown) this.#goOver(); // the stream no longer looks after it
   }
 }
 

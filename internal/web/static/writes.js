@@ -1,25 +1,23 @@
 // Makes each kind of write as an identity, whether the peer holds its secret or the page does.
 import { APIError, call } from "./api.js";
+import { keyOrName } from "./identity.js";
 import { writeWithKey } from "./ownkey.js";
 import { loadPending, pendingWrites, postOf } from "./outbox.js";
 
-// Only an identity that is yet to be made, or to be listed, goes by its name.
-const asOf = ({ name, key }) => key ?? name;
-
 export async function sendPost(identity, post) {
   if (identity.isOwn) return (await writeWithKey(identity.key, { post })).post;
-  return call("POST", "/v1/posts", { body: { ...post, as: asOf(identity) } });
+  return call("POST", "/v1/posts", { body: { ...post, as: keyOrName(identity) } });
 }
 
 export function sendDelete(identity, id) {
   if (identity.isOwn) return writeWithKey(identity.key, { delete: id });
-  return call("DELETE", `/v1/posts/${id}`, { query: { as: asOf(identity) } });
+  return call("DELETE", `/v1/posts/${id}`, { query: { as: keyOrName(identity) } });
 }
 
 /** profile holds the fields to change, or is {remove: true}. */
 export async function sendProfile(identity, profile) {
   if (identity.isOwn) return (await writeWithKey(identity.key, { profile })).profile;
-  return call("PATCH", "/v1/profile", { body: { ...profile, as: asOf(identity) } });
+  return call("PATCH", "/v1/profile", { body: { ...profile, as: keyOrName(identity) } });
 }
 
 /** Lists the posts of a key of one's own, pending ones too. The peer cannot purge them, since it cannot sign. */
