@@ -1,8 +1,9 @@
 // Tells a result that cannot match its query. A peer's rules for words take Unicode tables, so these are looser:
 // whatever a peer finds must pass. docs/gateway.md says what they let through.
+import { maybe, no, parseQuery, signOf, yes } from "./query.mjs";
 
 /** @typedef {{author: string, time: string, text: string, labels: string[]}} Content */
-/** @typedef {(post: Content, letters: string) => boolean} Test */
+/** @typedef {(post: Content & {letters: string}) => number} Test gives no, maybe or yes */
 
 /** These are searched as other letters, though Unicode gives them no decomposition. */
 const respellings = "ßss æae œoe øo ıi łl đd ħh ɓb ɗd ƙk ƴy ςσ ٱا کك یي ىي ةه ـ ʼ ʻ";
@@ -38,92 +39,97 @@ const lettersOf = (text) =>
 /** @type {(text: string) => string} */
 const plain = (text) => lettersOf(text).replaceAll(" ", "");
 
-/** @type {(typed: string) => Test} */
-function hasWords(typed) {
+/** @type {(typed: string) => RegExp[]} */
+function wordsOf(typed) {
   // A link is also found without its scheme, "www." and trackers.
   const core = typed
+    .replaceAll("™", " ™ ") // a word of its own
     .normalize("NFKC")
     .replace(/^.*?:\/\//, "")
     .replace(/^\W*www\./i, "")
     .replace(/(?<=\..*)[/?].*/, "");
-  return all(
-    core
-      .split(/[\s",،、。፡—]|(\p{Extended_Pictographic})/u)
-      .filter(Boolean)
-      .map(hasWord),
-  );
+  return core
+    .split(/[\s\p{Cc}",،、。፡—]|(\p{Extended_Pictographic})/u)
+    .filter(Boolean)
+    .map(patternOf);
 }
 
-/** @type {(word: string) => Test} */
-function hasWord(word) {
+/** @type {(word: string) => RegExp} */
+function patternOf(word) {
   const stem = plain(word).replace(/^ال/, ""); // the Arabic article merges with a preposition
   const pattern = [...stem]
     .join(" ?")
     .replace(/^(?=[a-z])/, "(?<![a-z])")
     .replace(/(?<=[a-z])$/, "(?![a-z])");
-  const expression = new RegExp(pattern, "u");
-  return (_, letters) => expression.test(letters);
+  return new RegExp(pattern, "u");
+}
+
+/** A peer may take one of these for a gap in a phrase, though it folds to letters here. */
+const mayBeAGap = /(?!\p{ASCII})[\p{S}\p{N}\p{Extended_Pictographic}]/u;
+
+/**
+ * Only a word, hashtag or phrase in ASCII can be known to be there, or to be out of order.
+ * @type {(typed: string) => Test}
+ */
+function hasWords(typed) {
+  const words = (typed.startsWith('"') ? typed.split(/[\s\p{Cc}"]+/u) : [typed]).flatMap(wordsOf);
+  const [, word, phrase] = typed.toLowerCase().match(/^(?:(#?[a-z][a-z0-9]*)|"([a-z]+(?: [a-z]+)*)")$/) ?? [];
+  const spelled = word ?? phrase?.replaceAll(" ", "[.,!?:;]* +#?");
+  const surely = spelled && new RegExp(`(?<=^|[ \\n])[("#]?${spelled}[.,!?:;)"]*(?=[ \\n]|$)`, "i");
+  const joined = plain(typed);
+  /** @param {string} text */
+  const hasTag = (text) => text.split(/[#＃﹟]/).some((rest, i) => i > 0 && plain(rest).startsWith(joined));
+  return ({ text, letters }) => {
+    if (!words.every((pattern) => pattern.test(letters)) || (word?.startsWith("#") && !hasTag(text))) return no;
+    if (phrase && !mayBeAGap.test(text) && !letters.replaceAll(" ", "").includes(joined)) return no;
+    return surely && surely.test(text) ? yes : maybe;
+  };
 }
 
 /** @type {(label: string) => Test} */
 function hasLabel(label) {
-  const wanted = label.toLowerCase();
-  return ({ labels }) => labels.some((own) => [own, own.split("-")[0]].some((form) => form.toLowerCase() === wanted));
+  /** @param {string} own */
+  const mayBeIt = (own) => [own, own.split("-")[0]].some((form) => form.toLowerCase() === label.toLowerCase());
+  return ({ labels }) => (labels.includes(label) ? yes : labels.some(mayBeIt) ? maybe : no);
 }
 
-/** @type {Test} */
-const anything = () => true;
+/** A peer reads a piece once more when it is folded, and these can then make syntax. */
+const mayHideSyntax = /^[-"].*(?<!")$|^-|\u200b/;
 
-/** @type {(tests: Test[]) => Test} */
-const all = (tests) => (post, letters) => tests.every((test) => test(post, letters));
-
-/** @type {(tests: Test[]) => Test} */
-const any = (tests) => (post, letters) => tests.some((test) => test(post, letters));
-
-/** @type {(piece: string, me: string | undefined) => Test} */
-function testOf(piece, me) {
-  if (piece.startsWith('"')) return all(piece.split(/[\s"]+/).map(hasWords));
-  const [, name, value] =
-    piece
-      .normalize("NFKC")
+/** @type {(typed: string, me: string | undefined) => Test} */
+function testOf(typed, me) {
+  const signs = [...typed].map(signOf).join("");
+  if ([typed, signs].some((form) => mayHideSyntax.test(form))) return () => maybe;
+  const [filter, name, value] =
+    signs
       .replace(/,+$/, "")
+      .normalize("NFKD")
+      .replace(/\p{M}/gu, "")
       .toLowerCase()
       .match(/^(\w+):(.+)/) ?? [];
   const key = value === "me" ? me : value;
   switch (name) {
     case "from":
-      return value.startsWith("@") ? anything : ({ author }) => author === key;
+      return /^(me|[0-9a-f]{64})$/.test(value) ? ({ author }) => (author === key ? yes : no) : () => maybe;
     case "to":
       return hasLabel(`to:${key}`);
     case "lang":
     case "has":
-      return hasLabel(`${name}:${value}`);
+      return hasLabel(String(filter));
     case "reply":
     case "root":
     case "quote":
-      return /^\w+:AA.{9}/.test(piece) ? hasLabel(`${name}:${value}`) : hasWords(piece);
+      return /^\w+:AA.{9}/.test(typed) ? hasLabel(signs.replace(/,+$/, "")) : hasWords(typed);
     case "since":
     case "after":
-      return ({ time }) => !(Date.parse(time) < Date.parse(value));
+      return ({ time }) => (Date.parse(time) < Date.parse(value) ? no : maybe);
     case "until":
     case "before":
-      return ({ time }) => !(Date.parse(time) > Date.parse(value));
+      return ({ time }) => (Date.parse(time) > Date.parse(value) ? no : maybe);
     default:
-      return hasWords(piece);
+      return hasWords(typed);
   }
 }
-
-const pieces = new RegExp(
-  [
-    /-?"[^"]*"?/, // a phrase
-    /(?:OR|AND|NOT)(?=[("])/,
-    /-?\((?![\p{L}\p{N}]+\)(?!OR|AND|NOT)[\p{L}\p{N}])|\)/u, // a group's parenthesis, unlike those of "(s)he"
-    /(?![,+])(?:\([^\s()]*\)|\(|(?!,\+?[-"(]|,\w+:)[^\s()])+/, // a word, up to a comma before more syntax
-  ]
-    .map((part) => part.source)
-    .join("|"),
-  "gu",
-);
 
 /**
  * Returns a test of whether a post may match a query.
@@ -132,48 +138,8 @@ const pieces = new RegExp(
  * @returns {(post: Content) => boolean}
  */
 export function matcher(query, me) {
-  const signs = query
-    .replace(/[！-～]/g, (wide) => wide.normalize("NFKC"))
-    .replace(/[“”„‟«»״]/g, '"')
-    .replace(/[‐‑‒–−־]/g, "-");
-  let depth = 0; // a parenthesis that closes nothing only parts two words
-  const balanced = signs.replace(/"[^"]*"?|[()]/g, (sign) => {
-    if (sign === ")" && depth === 0) return "—";
-    depth += Number(sign === "(") - Number(sign === ")");
-    return sign;
-  });
-  const rest = [...(balanced.match(pieces) ?? [])];
-
-  /** @returns {Test} */
-  function operand() {
-    const piece = rest.shift() ?? "";
-    if (piece === "NOT" && rest[0] !== ")") operand();
-    const test = piece.endsWith("(") && piece.length <= "-(".length ? group() : testOf(piece, me);
-    return piece.startsWith("-") || ["NOT", "AND", "OR"].includes(piece) ? anything : test;
-  }
-
-  /**
-   * OR binds tightest, and any of the authors between two ANDs will do.
-   * @returns {Test}
-   */
-  function group() {
-    const tests = [];
-    let authors = null;
-    while (rest.length > 0 && rest[0] !== ")") {
-      if (rest[0] === "AND") authors = null;
-      const isAuthor = /^from:/i.test(rest[0]);
-      const choices = [operand()];
-      while (rest[0] === "OR" && rest[1] !== ")" && rest.shift()) choices.push(operand());
-      if (isAuthor && authors) authors.push(...choices);
-      else tests.push(any(choices));
-      if (isAuthor) authors ??= choices;
-    }
-    rest.shift();
-    return all(tests);
-  }
-
-  const test = group();
-  return (post) => test(post, lettersOf(post.text));
+  const test = parseQuery(query, (typed) => testOf(typed, me));
+  return (post) => test({ ...post, letters: lettersOf(post.text) }) !== no;
 }
 
 /** @type {(query: string, profile: {username: string, display_name: string}) => boolean} */

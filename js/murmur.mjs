@@ -6,6 +6,7 @@ import {
   bytesOf,
   hexOf,
   idOf,
+  isDisputed,
   isSignedByItsAuthor,
   kinds,
   postID,
@@ -33,6 +34,9 @@ import {
  */
 const clockSlackMs = 60 * 60 * 1000;
 
+/** A gateway sends something on a stream every 15 s, and takes up to 20 s to prepare a write. */
+const silenceMs = 35_000;
+
 export class MurmurError extends Error {
   /**
    * @param {{code: string, message: string, retry_after?: number}} detail code is the API's, "unreachable" or "forged"
@@ -47,31 +51,71 @@ export class MurmurError extends Error {
 /** @type {(what: string) => MurmurError} */
 const forged = (what) => new MurmurError({ code: "forged", message: `the gateway ${what}` });
 
+/** @type {(message: string) => MurmurError} */
+const invalid = (message) => new MurmurError({ code: "invalid", message });
+
 /** Returns a key pair that a browser can keep in IndexedDB, and whose secret no script can read. */
 export const newKeys = () =>
   /** @type {Promise<CryptoKeyPair>} */ (crypto.subtle.generateKey("Ed25519", false, ["sign"]));
 
+/** For a connection that fails or falls silent, or whose reply is cut short or is a proxy's own page. */
+const unreachable = (message = "the gateway does not answer") => new MurmurError({ code: "unreachable", message });
+
+/** @type {(json: string) => any} */
+function parsed(json) {
+  try {
+    return JSON.parse(json);
+  } catch {
+    return null;
+  }
+}
+
 /**
- * Returns the handler of a connection that fails, or whose reply is cut short or is a proxy's own page.
- * @type {(signal?: AbortSignal | null) => (cause: unknown) => never}
+ * Yields the text of a successful reply as it comes.
+ * @param {string} url
+ * @param {RequestInit} [init]
+ * @returns {AsyncGenerator<string>}
  */
-const unreachable = (signal) => (cause) => {
-  if (signal?.aborted) throw cause;
-  throw new MurmurError({ code: "unreachable", message: "the gateway does not answer" });
-};
+async function* request(url, { signal, ...init } = {}) {
+  const ending = new AbortController();
+  /** @type {<T>(step: Promise<T>) => Promise<T>} */
+  const inTime = (step) =>
+    new Promise((resolve, reject) => {
+      const fail = () => reject(signal?.aborted ? signal.reason : unreachable());
+      const timer = setTimeout(fail, silenceMs);
+      step.then(resolve, fail).finally(() => clearTimeout(timer));
+    });
+  const end = () => ending.abort();
+  signal?.throwIfAborted();
+  signal?.addEventListener("abort", end);
+  try {
+    const { ok, status, body } = await inTime(fetch(url, { ...init, signal: ending.signal }));
+    const reader = body?.pipeThrough(new TextDecoderStream()).getReader();
+    let failure = "";
+    for (let chunk; reader && !(chunk = await inTime(reader.read())).done;) {
+      if (ok) yield chunk.value;
+      else failure += chunk.value;
+    }
+    if (!ok) throw new MurmurError(parsed(failure)?.error ?? unreachable(`the gateway's address answers ${status}`));
+  } finally {
+    signal?.removeEventListener("abort", end);
+    end();
+  }
+}
 
 /** @type {(url: string, init?: RequestInit) => Promise<any>} */
-const requestJSON = async (url, init) => (await request(url, init)).json().catch(unreachable());
-
-/** @type {(url: string, init?: RequestInit) => Promise<Response>} */
-async function request(url, init) {
-  const response = await fetch(url, init).catch(unreachable(init?.signal));
-  if (response.ok) return response;
-  const body = await response.json().catch(() => null); // a proxy's own page
-  throw new MurmurError(
-    body?.error ?? { code: "unreachable", message: `the gateway's address answers ${response.status}` },
-  );
+async function requestJSON(url, init) {
+  let text = "";
+  for await (const chunk of request(url, init)) text += chunk;
+  return parsed(text) ?? Promise.reject(unreachable());
 }
+
+/**
+ * Takes null, as a form or a database gives it, for a field that is left out.
+ * @type {<T extends object>(draft: T | null) => Partial<T>}
+ */
+const withoutNulls = (draft) =>
+  /** @type {any} */ (Object.fromEntries(Object.entries(draft ?? {}).filter(([, value]) => value !== null)));
 
 /** @returns {Memory} */
 function forThisRun() {
@@ -89,8 +133,7 @@ function forThisRun() {
 export async function connect(url, { network, keys, memory = globalThis.localStorage ?? forThisRun() } = {}) {
   const base = url.replace(/\/+$/, "");
   const status = await requestJSON(`${base}/v1/status`);
-  if (network && network !== status.network)
-    throw new MurmurError({ code: "invalid", message: "the gateway is of another network" });
+  if (network && network !== status.network) throw invalid("the gateway is of another network");
   const key = keys && hexOf(new Uint8Array(await crypto.subtle.exportKey("raw", keys.publicKey)));
   return new Gateway(base, status.network, memory, key, keys?.privateKey);
 }
@@ -169,17 +212,18 @@ export class Gateway {
 
   /**
    * Yields the events of a live search, as docs/api.md lists them, until the signal or the gateway ends it.
+   * The event "rejected" stands for a post that is left out.
    * @param {string} query
    * @param {{signal?: AbortSignal, resume?: string}} [options]
    * @returns {AsyncGenerator<{event: string, post?: Post, id?: string, since?: string, until?: string, error?: object}>}
    */
   async *follow(query, { signal, resume } = {}) {
     const matches = matcher(query, this.key);
-    const response = await request(this.#url("/v1/search/live", { q: query, as: this.key, resume }), { signal });
-    for await (const { event, data } of serverSentEvents(response, signal)) {
+    const reply = request(this.#url("/v1/search/live", { q: query, as: this.key, resume }), { signal });
+    for await (const { event, data } of serverSentEvents(reply)) {
       const [post] = event === "post" ? await this.#posts([data]) : [];
-      if (!post) yield { event, id: data.id, since: data.since, until: data.until, error: data.error };
-      else if (matches(post)) yield { event, post };
+      if (event !== "post") yield { event, id: data.id, since: data.since, until: data.until, error: data.error };
+      else yield post && matches(post) ? { event, post } : { event: "rejected" };
     }
   }
 
@@ -187,9 +231,10 @@ export class Gateway {
    * Publishes a post. With the same time, a repeat on this gateway makes the same post.
    * @type {(draft: {text?: string, labels?: string[], payload?: string, time?: Date | string}) => Promise<Receipt>}
    */
-  publish = async ({ text = "", labels = [], payload = "", time: given }) => {
+  publish = async (draft) => {
+    const { text = "", labels = [], payload = "", time: given } = withoutNulls(draft);
     const time = given ? new Date(given) : undefined;
-    if (time && isNaN(Number(time))) throw new MurmurError({ code: "invalid", message: "the time is no date" });
+    if (time && isNaN(Number(time))) throw invalid("the time is no date");
     const { outcome, signed, record } = await this.#write(
       { post: { text, labels, payload, time } },
       kinds.post,
@@ -231,14 +276,17 @@ export class Gateway {
    * @type {(draft: ProfileDraft | null) => Promise<{state: string, version: number}>}
    */
   setProfile = async (draft) => {
-    const { username = "", display_name = "", bio = "", payload = "" } = draft ?? {};
+    const { username = "", display_name = "", bio = "", payload = "" } = withoutNulls(draft);
+    if (draft !== null && !username) throw invalid("a profile needs a username, and null removes it");
     const wanted = { username: username.trim().replace(/^@/, ""), display_name, bio, payload };
     const write = { profile: draft ? wanted : { remove: true } };
+    const seen = this.#seen(String(this.key));
     const { outcome, record } = await this.#write(write, kinds.profile, (record) => {
       const { version, ...fields } = readProfile(record);
-      // No later version could follow one that is far too high.
+      // No later version could follow one that is far too high, and one that is too low changes nothing.
       const highest = Math.max(Date.now() + clockSlackMs, this.#seen(record.author) + 1);
-      return JSON.stringify({ ...fields, payload: record.payload }) === JSON.stringify(wanted) && version <= highest;
+      const isTimely = version > Math.max(Date.now() - clockSlackMs, seen) && version <= highest;
+      return JSON.stringify({ ...fields, payload: record.payload }) === JSON.stringify(wanted) && isTimely;
     });
     const { version } = readProfile(record);
     if (outcome.state === "saved") this.#isNewest({ key: record.author, version });
@@ -281,7 +329,7 @@ export class Gateway {
    */
   async #write(write, kind, isAsAsked) {
     const secret = this.#secret;
-    if (!secret) throw new MurmurError({ code: "invalid", message: "writing needs the option keys" });
+    if (!secret) throw invalid("writing needs the option keys");
     const prepared = await this.#send("/v1/writes/prepare", { key: this.key, ...write });
     const [signed, permit, ...others] = /** @type {string[]} */ (prepared.messages).map(bytesOf);
     const record = this.#read(signed, kind);
@@ -316,33 +364,35 @@ export class Gateway {
 
   /**
    * Results are made of the signed bytes alone, so the gateway's other fields count for nothing.
-   * @param {Signed} result
+   * One that this runtime cannot check is its author's doing, and is only left out.
+   * @param {Signed[]} results
    * @param {number} kind
    */
-  async #verified({ signed, signature }, kind) {
-    const bytes = bytesOf(signed);
-    const record = this.#read(bytes, kind);
-    if (!(await isSignedByItsAuthor(bytes, bytesOf(signature))))
+  async #verified(results, kind) {
+    const checks = results.map(async ({ signed, signature }) => {
+      const bytes = bytesOf(signed);
+      const record = this.#read(bytes, kind);
+      const kept = { payload: record.payload, signed, signature };
+      if (await isSignedByItsAuthor(bytes, bytesOf(signature))) return [{ bytes, record, kept }];
+      if (isDisputed(bytesOf(signature))) return [];
       throw forged("gave a result that its author has not signed");
-    return { bytes, record, kept: { payload: record.payload, signed, signature } };
+    });
+    return (await Promise.all(checks)).flat();
   }
 
   /**
    * @param {Signed[]} results
    * @returns {Promise<Post[]>}
    */
-  #posts(results) {
+  async #posts(results) {
     return Promise.all(
-      results.map(async (result) => {
-        const { bytes, record, kept } = await this.#verified(result, kinds.post);
-        return {
-          id: await postID(bytes, record),
-          author: record.author,
-          ...readPost(record),
-          labels: record.labels,
-          ...kept,
-        };
-      }),
+      (await this.#verified(results, kinds.post)).map(async ({ bytes, record, kept }) => ({
+        id: await postID(bytes, record),
+        author: record.author,
+        ...readPost(record),
+        labels: record.labels,
+        ...kept,
+      })),
     );
   }
 
@@ -350,13 +400,9 @@ export class Gateway {
    * @param {Signed[]} results
    * @returns {Promise<Profile[]>}
    */
-  #profiles(results) {
-    return Promise.all(
-      results.map(async (result) => {
-        const { record, kept } = await this.#verified(result, kinds.profile);
-        return { key: record.author, ...readProfile(record), ...kept };
-      }),
-    );
+  async #profiles(results) {
+    const verified = await this.#verified(results, kinds.profile);
+    return verified.map(({ record, kept }) => ({ key: record.author, ...readProfile(record), ...kept }));
   }
 
   /** @param {string} key */
@@ -378,34 +424,29 @@ export class Gateway {
 /**
  * Leaves out what was not asked for. An answer that had any such result is not to be taken as whole.
  * @template T
- * @param {{partial: boolean, next: string | null}} answer
+ * @param {{results: unknown[], partial: boolean, next: string | null}} answer
  * @param {T[]} verified
  * @param {(result: T) => boolean} belongs
  * @returns {Answer<T>}
  */
-function sifted({ partial, next }, verified, belongs) {
+function sifted({ results: given, partial, next }, verified, belongs) {
   const results = verified.filter(belongs);
-  const rejected = verified.length - results.length;
+  const rejected = given.length - results.length;
   return { results, partial: partial || rejected > 0, next, rejected };
 }
 
 /**
- * @param {Response} response
- * @param {AbortSignal} [signal]
+ * @param {AsyncIterable<string>} chunks
  * @returns {AsyncGenerator<{event: string, data: any}>}
  */
-async function* serverSentEvents(response, signal) {
-  const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
-  try {
-    for (let rest = "", chunk; !(chunk = await reader.read().catch(unreachable(signal))).done;) {
-      const blocks = (rest + chunk.value).split("\n\n");
-      rest = blocks.pop() ?? "";
-      for (const block of blocks) {
-        const [, event, data] = block.match(/^event: ([^\n]*)\ndata: ([^\n]*)/) ?? [];
-        if (event) yield { event, data: JSON.parse(data) };
-      }
+async function* serverSentEvents(chunks) {
+  let rest = "";
+  for await (const chunk of chunks) {
+    const blocks = (rest + chunk).split("\n\n");
+    rest = blocks.pop() ?? "";
+    for (const block of blocks) {
+      const [, event, data] = block.match(/^event: ([^\n]*)\ndata: ([^\n]*)/) ?? [];
+      if (event) yield { event, data: JSON.parse(data) };
     }
-  } finally {
-    await reader.cancel().catch(() => {}); // it has failed already
   }
 }

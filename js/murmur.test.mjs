@@ -5,7 +5,10 @@ import { afterEach, test } from "node:test";
 import { connect, newKeys } from "./murmur.mjs";
 
 const url = String(process.env.MURMUR_GATEWAY);
-const honestFetch = fetch;
+const realFetch = fetch;
+let caller = 1; // each test has a rate of its own
+/** @type {(path: string, init?: RequestInit) => Promise<Response>} */
+const honestFetch = (path, init) => realFetch(path, { ...init, headers: { "X-Forwarded-For": `192.0.2.${caller}` } });
 const ann = await connect(url, { keys: await newKeys() });
 const bob = await connect(url, { keys: await newKeys() });
 
@@ -25,7 +28,10 @@ const reply = await saved(bob.publish({ labels: [`reply:${question}`, `to:${ann.
 /** @type {(lie: (path: string, init?: RequestInit) => Promise<Response>) => void} */
 const lying = (lie) => Object.assign(globalThis, { fetch: lie });
 
-afterEach(() => lying(honestFetch));
+afterEach(() => {
+  caller++;
+  lying(honestFetch);
+});
 
 /** @type {(change: (body: any) => void) => (path: string, init?: RequestInit) => Promise<Response>} */
 const changing = (change) => async (path, init) => {
@@ -148,4 +154,60 @@ test("nothing is signed but what was asked for", async (t) => {
   );
   await assert.rejects(ann.setProfile({ username: "ann" }), { code: "forged" });
   assert.equal(signing.mock.callCount(), 0);
+});
+
+test("no profile is signed that is dated long ago, or below one that was seen", async (t) => {
+  const cy = await connect(url, { keys: await newKeys() });
+  const { version } = await cy.setProfile({ username: "cy" });
+  await cy.profile(String(cy.key));
+  const signing = t.mock.method(crypto.subtle, "sign");
+  const newcomer = await connect(url, { keys: await newKeys() });
+  for (const [app, lie] of /** @type {const} */ ([
+    [newcomer, 1],
+    [cy, version],
+  ])) {
+    lying(
+      changing(({ messages }) => {
+        const bytes = Buffer.from(messages[0], "base64");
+        bytes.writeBigUInt64BE(BigInt(lie), 65);
+        messages[0] = bytes.toString("base64");
+      }),
+    );
+    await assert.rejects(app.setProfile({ username: "cy" }), { code: "forged" });
+  }
+  assert.equal(signing.mock.callCount(), 0);
+});
+
+test("a field that is null is left out, and only null itself removes a profile", async () => {
+  const nothing = /** @type {any} */ (null);
+  await assert.rejects(bob.setProfile(/** @type {any} */ (undefined)), { code: "invalid" });
+  await assert.rejects(bob.setProfile({ username: nothing }), { code: "invalid" });
+  await bob.setProfile({ username: "bob", display_name: nothing, bio: nothing, payload: nothing });
+  await bob.publish({ text: "bare", labels: nothing, payload: nothing, time: nothing });
+});
+
+test("a signature that only some runtimes take costs no other result", async () => {
+  const [post] = (await ann.search(heron)).results;
+  const neutralR = { ...post, signature: btoa("\x01".padEnd(64, "\0")) };
+  lying(changing(({ results }) => results.push(neutralR)));
+  const { results, partial, rejected } = await ann.search(heron);
+  assert.deepEqual([results, partial, rejected], [[post], true, 1]);
+  lying(async () => new Response([neutralR, post].map((p) => `event: post\ndata: ${JSON.stringify(p)}\n\n`).join("")));
+  const events = [];
+  for await (const { event } of ann.follow(heron)) events.push(event);
+  assert.deepEqual(events, ["rejected", "post"]);
+});
+
+test("no call waits for ever on a silent link", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const settle = () => new Promise((resolve) => setImmediate(resolve, "still waiting"));
+  for (const silence of [() => new Promise(() => {}), async () => new Response(new ReadableStream())]) {
+    lying(silence);
+    for (const call of [() => ann.search(heron), () => ann.follow(heron).next(), () => ann.publish({ text: "hi" })]) {
+      const outcome = call().catch(({ code }) => code);
+      await settle();
+      t.mock.timers.tick(60_000);
+      assert.equal(await Promise.race([outcome, settle()]), "unreachable");
+    }
+  }
 });

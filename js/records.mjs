@@ -109,3 +109,19 @@ export async function isSignedByItsAuthor(signed, signature) {
   ]);
   return crypto.subtle.verify("Ed25519", author, signature, signed);
 }
+
+/** The y of each of the curve's points of small order, as a signature holds it. */
+const smallOrder = [
+  "00".repeat(32),
+  "01".padEnd(64, "0"),
+  `ec${"ff".repeat(30)}7f`,
+  "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+  "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+];
+
+/**
+ * Peers take a signature whose R has small order, and some runtimes do not. No ordinary signer makes one.
+ * @type {(signature: Uint8Array) => boolean}
+ */
+export const isDisputed = (signature) =>
+  smallOrder.includes(hexOf(Uint8Array.of(...signature.subarray(0, 31), signature[31] & 0x7f)));

@@ -51,8 +51,13 @@ try {
   if (!words.length) throw new Error("usage: node search.mjs PEER_DIR QUERY...");
   const answer = await search(dir, words.join(" "));
   for (const post of answer.results) {
-    if (!isGenuine(post)) throw new Error(`post ${post.id} is forged`);
-    console.log(`verified ${post.author.slice(0, 16)} ${printable(post.text)}`);
+    if (isGenuine(post)) {
+      console.log(`verified ${post.author.slice(0, 16)} ${printable(post.text)}`);
+    } else {
+      // Some runtimes refuse a few signatures that peers take, and one author must not hide the rest.
+      console.error(`post ${printable(post.id)} is forged, or cannot be checked here`);
+      process.exitCode = 1;
+    }
   }
   if (answer.partial) console.error("partial: there may be more matches");
 } catch (error) {

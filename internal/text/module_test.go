@@ -3,6 +3,7 @@ package text
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -10,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 // A verdict is what a peer makes of a query and a post.
@@ -94,4 +97,50 @@ func TestTheJavaScriptModuleRejectsWhatLacksAWordOrAnAuthor(t *testing.T) {
 	if caught := v.checkInModule(t); caught != 1 {
 		t.Errorf("it rejects %.2f of the false results", caught)
 	}
+}
+
+func TestTheJavaScriptModuleReadsPlainQueriesAsAPeerDoes(t *testing.T) {
+	var v verdicts
+	r := rand.New(rand.NewPCG(1, 2))
+	word := func() string { return []string{"", "#"}[r.IntN(2)] + fewWords[r.IntN(4)] }
+	for range 3000 {
+		post := word() + " " + word() + ", " + word() + "."
+		v.add(randomFormula(r, 3).typed+[]string{"", " #storm", " -#cut"}[r.IntN(3)], post, fewAuthors[r.IntN(3)])
+	}
+	if caught := v.checkInModule(t); caught != 1 {
+		t.Errorf("it rejects %.3f of the false results", caught)
+	}
+}
+
+func TestTheJavaScriptModulePassesTheMatchesOfOddQueries(t *testing.T) {
+	v := verdicts{{Query: "from:ana", matches: true}, {Query: "storm -from:bob", Text: "storm", matches: true}}
+	r := rand.New(rand.NewPCG(1, 2))
+	soup := strings.Split("storm|drill|cut|storm|drill|cut|OR|AND|NOT|(|)|-|-|\"|\"|,|+|#|@|.|'|_|:|/|1| | | | | | | | |"+
+		"\x01|\t|\u0085|\u00a0|\u00ad|\u200b|\u200c|\ufeff|\u0301|¨|™|—|，|“|（|⁽|﹣|＃|é|🌧|雨|"+
+		fmt.Sprintf("from:%x", [32]byte{1}), "|")
+	stir := func(most int) string {
+		var s strings.Builder
+		for range 1 + r.IntN(most) {
+			s.WriteString(soup[r.IntN(len(soup))])
+		}
+		return s.String()
+	}
+	for range 20_000 {
+		query := stir(9)
+		for _, post := range []string{query, stir(9) + " storm cut " + stir(9), "drill or and not " + stir(9)} {
+			v.add(query, post, fewAuthors[r.IntN(2)])
+		}
+	}
+	slices.DeleteFunc(v, func(c verdict) bool { return !c.matches }).checkInModule(t)
+}
+
+// Only the author's profile could tell, which the gateway can withhold.
+func TestKnownBugTheJavaScriptModuleTakesUsernamesOnTrust(t *testing.T) {
+	caught := verdicts{{Query: "from:@ana", Text: "by somebody else"}}.checkInModule(t)
+	knownbug.Always(t, func() error {
+		if caught < 1 {
+			return errors.New("anybody's post passes for Ana's")
+		}
+		return nil
+	})
 }
