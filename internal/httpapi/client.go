@@ -141,7 +141,7 @@ func (c *Client) Profile(ctx context.Context, key string) (api.Answer[api.Profil
 // Call makes any request of the API. A body that is not nil is sent as JSON.
 func Call[Reply any](ctx context.Context, c *Client, method, path string, body any) (Reply, error) {
 	var reply Reply
-	stream, err := c.open(ctx, method, path, body)
+	stream, err := c.openWatched(ctx, method, path, body)
 	if err != nil {
 		return reply, err
 	}

@@ -55,6 +55,7 @@ func (h *handler) follow(w http.ResponseWriter, r *http.Request) {
 	defer context.AfterFunc(h.streams, cancel)()
 
 	w.Header().Set("Content-Type", "text/event-stream")
+	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds the events back
 	if r.Method == http.MethodHead || send(w, following) != nil {
 		return
 	}
@@ -118,7 +119,7 @@ func (c *Client) Watch(ctx context.Context, request api.Request) iter.Seq2[api.E
 		if request.Resume != nil {
 			query += "&resume=" + url.QueryEscape(request.Resume.Format(time.RFC3339Nano))
 		}
-		stream, err := c.open(ctx, http.MethodGet, "/v1/search/live?"+query, nil)
+		stream, err := c.openWatched(ctx, http.MethodGet, "/v1/search/live?"+query, nil)
 		if err == nil {
 			defer stream.Close()
 			goesOn := func(event api.Event, err error) bool {
