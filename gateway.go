@@ -28,7 +28,7 @@ func (cfg Config) listenForGateway() (net.Listener, error) {
 	if _, err := cfg.gatewaySites(); err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", cfg.Gateway)
+	listener, err := gateway.Listen(cfg.Gateway)
 	if err != nil {
 		return nil, fmt.Errorf("cannot serve the gateway: %w", err)
 	}
@@ -36,7 +36,11 @@ func (cfg Config) listenForGateway() (net.Listener, error) {
 }
 
 func (cfg Config) gatewaySites() (gateway.Sites, error) {
-	return gateway.ParseSites(cfg.GatewayOrigins, append([]string{cfg.Gateway}, cfg.GatewayHosts...))
+	sites, err := gateway.ParseSites(cfg.GatewayOrigins, append([]string{cfg.Gateway}, cfg.GatewayHosts...))
+	if err == nil {
+		sites.Proxies, err = gateway.ParseProxies(cfg.GatewayProxies)
+	}
+	return sites, err
 }
 
 // startGateway gives strangers a second peer, with a key, a store and an outbox of its own.

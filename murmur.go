@@ -58,6 +58,8 @@ type Config struct {
 	// GatewayHosts are the names and addresses under which it does, besides Gateway's own and, on this machine, localhost.
 	// An open network's gateway answers all, unless either is set.
 	GatewayOrigins, GatewayHosts []string
+	// GatewayProxies are the addresses and ranges, besides loopback, whose X-Forwarded-For the gateway believes.
+	GatewayProxies []string
 
 	// Rate, such as "30/1m", and Work become the rules of a network that the peer founds.
 	// Otherwise they may be left unset, and must agree with the network's if they are not.

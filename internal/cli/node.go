@@ -60,6 +60,8 @@ Restarted on the same folder it is the same peer, and finds the network from the
 		"answer only web pages of this `origin`, such as https://app.example (default: any, but none in a closed network)")
 	flags.StringSliceVar(&f.config.GatewayHosts, "gateway-host", nil,
 		"a `name` or address by which callers reach the gateway of a closed network")
+	flags.StringSliceVar(&f.config.GatewayProxies, "gateway-proxy", nil,
+		"the `address` or range of a proxy in front of the gateway, whose X-Forwarded-For then tells callers apart")
 	flags.StringArrayVar(&f.config.Join, "join", nil,
 		"join the peers at `HOST:PORT,...`, or by an invitation; - reads that from standard input")
 	flags.BoolVar(&f.config.Closed, "closed", false, "found a network that answers only those with an invitation")

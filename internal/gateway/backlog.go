@@ -42,9 +42,9 @@ func newBacklogs(peer api.Peer) backlogs {
 
 type callerKey struct{}
 
-func withCaller(next http.Handler) http.Handler {
+func withCaller(proxies Proxies, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, callerOf(r))))
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, proxies.callerOf(r))))
 	})
 }
 

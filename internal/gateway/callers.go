@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"net"
 	"net/http"
 	"net/netip"
-	"strings"
 	"sync"
 	"time"
 
@@ -12,18 +10,18 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/text"
 )
 
 // What one caller may do. A page of posts with a profile for each fits in a burst several times.
 const (
 	tokensPerSecond, tokenBurst = 10, 200
-	// writeTokens is for each of a write's two requests. A read takes one.
+	// writeTokens is for each of a write's two requests. A read takes one for each shard.
 	writeTokens = 5
-	// queryBytesPerToken makes a search pay for the authors that it names, whose shards it reads.
+	// queryBytesPerToken makes a search pay for the authors that it names, which go to every replica.
 	queryBytesPerToken = 512
 
-	maxStreamsEach     = 4
-	maxConnectionsEach = 32
+	maxStreamsEach = 4
 	// maxCallers are remembered. One that is forgotten only gains a burst.
 	maxCallers = 8192
 )
@@ -40,17 +38,6 @@ func callerAt(addr netip.Addr) caller {
 func hostOf(hostPort string) netip.Addr {
 	parsed, _ := netip.ParseAddrPort(hostPort) // a TCP connection's address has this form
 	return parsed.Addr()
-}
-
-// callerOf believes a proxy on this machine, and only in the address that the proxy itself has added.
-func callerOf(r *http.Request) caller {
-	addr := hostOf(r.RemoteAddr)
-	forwarded := strings.Join(r.Header.Values("X-Forwarded-For"), ",")
-	last := strings.TrimSpace(forwarded[strings.LastIndex(forwarded, ",")+1:])
-	if behind, err := netip.ParseAddr(last); err == nil && addr.IsLoopback() {
-		addr = behind
-	}
-	return callerAt(addr)
 }
 
 // tally counts what each caller has open.
@@ -70,36 +57,22 @@ func (t *tally) add(who caller, change int) int {
 	return count
 }
 
-type connections struct{ tally }
-
-func newConnections() *connections { return &connections{tally{open: map[caller]int{}}} }
-
-// note closes a connection that is one too many for its caller. A proxy's are for many callers.
-func (c *connections) note(conn net.Conn, state http.ConnState) {
-	switch addr := hostOf(conn.RemoteAddr().String()); {
-	case addr.IsLoopback():
-	case state == http.StateNew && c.add(callerAt(addr), 1) > maxConnectionsEach:
-		_ = conn.Close()
-	case state == http.StateClosed:
-		c.add(callerAt(addr), -1)
-	}
-}
-
 // callers keeps each within its limits.
 type callers struct {
+	proxies Proxies
 	streams tally
 
 	mu      sync.Mutex
 	buckets *simplelru.LRU[caller, *rate.Limiter]
 }
 
-func newCallers() *callers {
+func newCallers(proxies Proxies) *callers {
 	buckets, _ := simplelru.NewLRU[caller, *rate.Limiter](maxCallers, nil) // fails only for a size below 1
-	return &callers{streams: tally{open: map[caller]int{}}, buckets: buckets}
+	return &callers{proxies: proxies, streams: tally{open: map[caller]int{}}, buckets: buckets}
 }
 
 func (c *callers) admit(r *http.Request) (done func(), err error) {
-	who := callerOf(r)
+	who := c.proxies.callerOf(r)
 	if wait := c.spend(who, costOf(r)); wait > 0 {
 		return nil, tooMany("requests", wait)
 	}
@@ -118,7 +91,29 @@ func costOf(r *http.Request) int {
 	if r.Method == http.MethodPost {
 		return writeTokens
 	}
-	return min(1+len(r.URL.RawQuery)/queryBytesPerToken, tokenBurst)
+	return min(max(1+len(r.URL.RawQuery)/queryBytesPerToken, leastShards(r.URL.Query().Get("q"))), tokenBurst)
+}
+
+// leastShards counts the shards that a search is sure to read.
+func leastShards(query string) (shards int) {
+	search, _ := text.ParseSearch(query) // the route refuses a bad one
+	for _, alternative := range search {
+		authors := 0
+		if len(alternative.Authors) == 1 && len(alternative.Terms())+len(alternative.Choices()) == 0 {
+			authors = len(alternative.Authors[0].Keys)
+		}
+		shards += max(1, authors)
+	}
+	return max(1, shards)
+}
+
+// charge takes tokens for work that is done, even those that the caller does not have yet.
+func (c *callers) charge(who caller, tokens int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if bucket, known := c.buckets.Get(who); known && tokens > 0 {
+		bucket.ReserveN(time.Now(), min(tokens, tokenBurst))
+	}
 }
 
 // spend takes the tokens, or else says how long they will take to come.

@@ -30,7 +30,7 @@ func admitted(c *callers, method, target, from string, forwarded ...string) (cou
 func TestEachCallerHasItsOwnLimits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const get, search = http.MethodGet, "/v1/search?q=storm"
-		c := newCallers()
+		c := newCallers(nil)
 		want := func(what string, got, want int) {
 			if got != want {
 				t.Errorf("%s: %d got in, want %d", what, got, want)
@@ -66,7 +66,7 @@ func (c *connFrom) Close() error {
 }
 
 func TestOneCallerCannotHoldEveryConnection(t *testing.T) {
-	c := newConnections()
+	c := newConnections(nil)
 	stays := func(addr string) bool {
 		conn := &connFrom{addr: addr}
 		if c.note(conn, http.StateNew); conn.closed {

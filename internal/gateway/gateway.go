@@ -11,8 +11,6 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/httpapi"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -25,8 +23,6 @@ const (
 	stopTimeout = 3 * time.Second
 	// maxHeaderBytes holds a query of a thousand authors.
 	maxHeaderBytes = 96 << 10
-	// maxConnections leaves the host's own peer its file descriptors.
-	maxConnections = 512
 )
 
 // Peer is the one that a gateway's callers share.
@@ -52,6 +48,13 @@ type Server struct {
 	served      chan error
 }
 
+// Listen returns a listener for Serve, on which a dead stream soon gives up its caller's place.
+func Listen(address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: limitUnacked}
+	config.SetMultipathTCP(false) // it lacks that timeout
+	return config.Listen(context.Background(), "tcp", address)
+}
+
 // Serve runs a gateway until Close, which also closes the listener.
 func Serve(listener net.Listener, peer Peer, sites Sites, log *slog.Logger) *Server {
 	streams, stopStreams := context.WithCancel(context.Background())
@@ -62,8 +65,8 @@ func Serve(listener net.Listener, peer Peer, sites Sites, log *slog.Logger) *Ser
 		MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog:       slog.NewLogLogger(log.Handler(), slog.LevelDebug), // strangers cause these
 	}}
-	s.http.ConnState = newConnections().note
-	go func() { s.served <- s.http.Serve(netutil.LimitListener(listener, maxConnections)) }()
+	s.http.ConnState = newConnections(sites.Proxies).note
+	go func() { s.served <- s.http.Serve(listener) }()
 	return s
 }
 
@@ -86,8 +89,10 @@ func handler(streams context.Context, peer Peer, sites Sites, log *slog.Logger) 
 		status, err := peer.Status(r.Context())
 		return http.StatusOK, Status{Ready: status.Ready, Network: status.Network, Rate: status.Rate}, err
 	}
-	config := httpapi.Config{Peer: newThrifty(peer), Routes: map[string]httpapi.Route{"GET /v1/status": status}, Log: log}
-	return forSites(sites, withCaller(httpapi.Public(streams, config, newCallers().admit)))
+	callers, routes := newCallers(sites.Proxies), map[string]httpapi.Route{"GET /v1/status": status}
+	config := httpapi.Config{Peer: newThrifty(peer, callers), Routes: routes, Log: log}
+	public := withCaller(sites.Proxies, httpapi.Public(streams, config, callers.admit))
+	return forSites(sites, sites.Proxies.warnOfOthers(log, public))
 }
 
 // forSites refuses all others, and is all of CORS for an API that has neither cookies nor tokens.

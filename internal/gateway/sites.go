@@ -13,6 +13,8 @@ import (
 // Sites are the web pages that a gateway answers, and the names under which it does.
 // The zero value answers no page, and only programs on the gateway's own machine.
 type Sites struct {
+	// Proxies stand in front of the gateway.
+	Proxies Proxies
 	// Any lets every page in, under any name.
 	Any            bool
 	origins, hosts []string

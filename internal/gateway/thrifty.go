@@ -22,19 +22,32 @@ const (
 // thrifty is a peer that does only so much work for keys, suggestions and each caller's writes.
 type thrifty struct {
 	Peer
+	callers               *callers
 	backlogs              backlogs
 	preparing, suggesting *semaphore.Weighted
 }
 
-func newThrifty(peer Peer) thrifty {
-	return thrifty{peer, newBacklogs(peer), semaphore.NewWeighted(maxPreparing), semaphore.NewWeighted(maxSuggesting)}
+func newThrifty(peer Peer, callers *callers) thrifty {
+	return thrifty{
+		peer, callers, newBacklogs(peer), semaphore.NewWeighted(maxPreparing), semaphore.NewWeighted(maxSuggesting),
+	}
 }
 
 func (t thrifty) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
 	if request.Suggest = request.Suggest && t.suggesting.TryAcquire(1); request.Suggest {
 		defer t.suggesting.Release(1)
 	}
-	return t.Peer.Search(ctx, request)
+	answer, err := t.Peer.Search(ctx, request)
+	// Only the answer tells how many authors a username stands for.
+	unpaid := -leastShards(request.Query)
+	for _, shard := range answer.Shards {
+		if shard.State != api.Skipped {
+			unpaid++
+		}
+	}
+	who, _ := ctx.Value(callerKey{}).(caller)
+	t.callers.charge(who, unpaid)
+	return answer, err
 }
 
 func (t thrifty) Prepare(ctx context.Context, write api.Write) (prepared api.Prepared, err error) {

@@ -27,7 +27,7 @@ func guest(w *world.World, gateway thrifty, number byte) (api.Peer, context.Cont
 func TestACallerWithMuchUnsavedWorkMustWaitAndOthersNeedNot(t *testing.T) {
 	world.InWorld(t, 5, 100, func(t *testing.T, w *world.World) {
 		peer := w.Phone()
-		gateway := newThrifty(peer.Node)
+		gateway := newThrifty(peer.Node, newCallers(nil))
 		greedy, fromGreedy := guest(w, gateway, 1)
 		other, fromOther := guest(w, gateway, 2)
 		var long strings.Builder
@@ -74,7 +74,7 @@ func postOnSmallStore(w *world.World, posts int) (small store.Store) {
 	}
 	peer := w.Add()
 	w.Settle()
-	app, from := guest(w, newThrifty(peer.Node), 1)
+	app, from := guest(w, newThrifty(peer.Node, newCallers(nil)), 1)
 	for i := range posts {
 		receipt, err := app.Publish(from, api.Draft{Text: "ferry", RequestID: fmt.Sprint(i)})
 		if receipt.State != api.Saved {
