@@ -30,6 +30,6 @@ bring their day of flags along to some of its ranges: to 7 of 40 words among twe
 **What cannot be fixed.** Take a network of three that is stopped, and started a week later. Take another with the same three disks, which went on, grew and saved posts, and whose first three volumes are then
 put back from snapshots and started where no later member can reach them. In both, the three hold the same bits, marks included, read the same clocks and get the same messages. So they give the same answers.
 The first must end its flags within a minute, and the second must never. The same holds for the time until a later member calls. Only a record outside all three machines could tell, and the seed is that record.
-`TestAQuorumOfEarlyBackupsWithNoLiveSeedIsNoticed` is expected to fail.
+`TestKnownBugAQuorumOfEarlyBackupsWithNoLiveSeedAnswersAlone` is expected to fail.
 
 **Tests.** Those in `internal/node/earlybackup_test.go`.

@@ -8,7 +8,7 @@ Each has a harmless twin: another past that leaves the same bits on every disk t
 | Test | What happened | Its twin, in which answers must be whole |
 |---|---|---|
 | `…SnapshotsOfEveryDiskLosePostsUnflagged` | Every machine goes back, the author's too. | All lost power at the snapshot, and nobody posted. |
-| `TestAQuorumOfEarlyBackupsWithNoLiveSeedIsNoticed` | The first three go back to when they were alone, and reach nobody. | A network of three was switched off for a while. |
+| `TestKnownBugAQuorumOfEarlyBackupsWithNoLiveSeedAnswersAlone` | The first three go back to when they were alone, and reach nobody. | A network of three was switched off for a while. |
 | `…ASnapshotThatNobodyNoticesHidesAPost` | Of three holders that nobody else could hear, one goes back to just before the post, one is a known backup and one is gone. | The first lost power then, and nobody posted. That is two faults, which the promises cover. |
 
 ## Options

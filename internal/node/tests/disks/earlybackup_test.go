@@ -106,7 +106,7 @@ func TestTheNetworkFindsEarlyBackupsThatHaveNoSeed(t *testing.T) {
 }
 
 // A snapshot of a volume keeps its mark. Nothing that these three hold or hear tells them from a network that has only restarted.
-func TestAQuorumOfEarlyBackupsWithNoLiveSeedIsNoticed(t *testing.T) {
+func TestKnownBugAQuorumOfEarlyBackupsWithNoLiveSeedAnswersAlone(t *testing.T) {
 	InEmptyWorld(t, nil, func(t *testing.T, w *World) {
 		restored, posts := outgrowBackups(w, 3, 0)
 		w.Part(restored, w.Peers[len(restored):])
