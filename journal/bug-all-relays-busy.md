@@ -8,4 +8,4 @@ Not fixed.
 
 **Cause.** In the run that was traced, all nine relays refused as busy, the last after about 0.6 s. Contacts had shielded the replicas, and no relay is asked twice, so the reader waited for nothing.
 
-**What failed.** Asking up to three busy relays once more. They refused again, and 4 of 130 seeds still failed. The relays' upload is short for longer than a search lasts.
+**What failed.** Asking up to three busy relays once more. They refused again, and 4 of 130 seeds still failed. The reader saw a strained network, so the relays are probably short of upload.
