@@ -65,7 +65,8 @@ func TestWarningsAndLinksOfNostrAndBluesky(t *testing.T) {
 	const post = `{"$type":"app.bsky.feed.post","text":%q,"createdAt":"2024-06-01T10:00:00.000Z","langs":["en"],%s}`
 	checkSavedAnyway(t, fmt.Sprintf(post, "é b.example/ti... ok", `"facets":[`+fmt.Sprintf(link, 3, 18)+"]"),
 		"--was-public", "", "é https://b.example/tides ok")
-	checkSavedAnyway(t, fmt.Sprintf(post, "see this", `"facets":[`+fmt.Sprintf(link, 4, 8)+","+fmt.Sprintf(link, 5, 99)+"]"),
+	checkSavedAnyway(t,
+		fmt.Sprintf(post, "see this", `"facets":[`+fmt.Sprintf(link, 4, 8)+","+fmt.Sprintf(link, 5, 99)+"]"),
 		"--was-public", "", "see this (https://b.example/tides)")
 	checkSavedAnyway(t, fmt.Sprintf(post, "look", `"embed":{"external":{"uri":"https://b.example/tides"}}`),
 		"--was-public", "", "look\nhttps://b.example/tides")

@@ -154,6 +154,8 @@ func TestRemovingAnIdentitySparesOneThatHasJustTakenItsName(t *testing.T) {
 	page := open(t, link.url)
 	arrived, release := link.hold("DELETE /v1/identities")
 	page.click("#open-profile")
+	page.sees("#muted-section", "") // the dialog moves under the pointer until it has loaded
+	page.until(`document.querySelector("#leaving-steps button")`)
 	page.click("#leaving summary")
 	page.click("#leaving-steps li:last-child button")
 	page.click("#confirm")
