@@ -131,7 +131,7 @@ func TestEditAgainKeepsTheAuthor(t *testing.T) {
 }
 
 func TestAnEditOfAKeyFileThatIsOvertakenIsPreparedAgain(t *testing.T) {
-	peer := &overtakenPeer{scriptedPeer: &scriptedPeer{}}
+	peer := &overtakenPeer{scriptedPeer: &scriptedPeer{}, refusal: api.ErrOvertaken}
 	page := open(t, linkTo(t, peer).url)
 	page.click("#open-profile")
 	page.openKeyFile(newKeyFile())
@@ -140,10 +140,22 @@ func TestAnEditOfAKeyFileThatIsOvertakenIsPreparedAgain(t *testing.T) {
 	page.sees("#activity li:has(.good)", "@wren")
 }
 
+func TestAnEditOfAKeyFileThatIsCancelledIsNotSentAgain(t *testing.T) {
+	peer := &overtakenPeer{scriptedPeer: &scriptedPeer{}, refusal: api.Errorf(api.ErrConflict, "it was cancelled")}
+	page := open(t, linkTo(t, peer).url)
+	page.click("#open-profile")
+	page.openKeyFile(newKeyFile())
+	page.until(`document.querySelector("#identity").selectedOptions[0].text.startsWith("key file")`)
+	page.fill("#username", "wren"+kb.Enter)
+	page.until(`document.querySelector("#profile-error").textContent || document.querySelector("#activity li")`)
+	page.want(`document.querySelector("#profile-error").textContent.includes("cancelled")`)
+}
+
 // overtakenPeer has a newer profile after the first prepare.
 type overtakenPeer struct {
 	*scriptedPeer
 	version atomic.Uint64
+	refusal error
 }
 
 func (o *overtakenPeer) Prepare(context.Context, api.Write) (api.Prepared, error) {
@@ -152,7 +164,7 @@ func (o *overtakenPeer) Prepare(context.Context, api.Write) (api.Prepared, error
 
 func (o *overtakenPeer) Submit(_ context.Context, signed api.Prepared) (api.Outcome, error) {
 	if signed.Base == nil || *signed.Base != o.version.Load() {
-		return api.Outcome{}, api.Errorf(api.ErrConflict, "the profile has changed")
+		return api.Outcome{}, o.refusal
 	}
 	return api.Outcome{State: api.Saved, Profile: &api.ProfileReceipt{Key: stranger, State: api.Saved}}, nil
 }

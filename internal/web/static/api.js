@@ -10,10 +10,11 @@ export const setToken = (token) => sessionStorage.setItem(tokenKey, token);
 
 /** code is one of the API's, or "unreachable". retryAfter is in seconds, and comes with a refusal by the rate or by a busy peer. */
 export class APIError extends Error {
-  constructor({ code, message, retry_after }) {
+  constructor({ code, message, retry_after, overtaken }) {
     super(message);
     this.code = code;
     this.retryAfter = retry_after;
+    this.isOvertaken = overtaken;
   }
 }
 

@@ -34,7 +34,7 @@ export async function writeWithKey(key, write) {
       return await signAndSubmit(secret, prepared);
     } catch (error) {
       // An edit that another has overtaken is made again on top of that.
-      if (error.code !== "conflict" || prepared.base === undefined || prepared.base === overtaken) throw error;
+      if (!error.isOvertaken || prepared.base === undefined || prepared.base === overtaken) throw error;
       overtaken = prepared.base;
     }
   }
