@@ -24,7 +24,8 @@ func (s *State) seconded(all []Report, stuck time.Duration) []Report {
 			kept = append(kept, r)
 		}
 	}
-	if tooManyToBeLiars := len(reports)-len(kept) >= s.Named.Replicas().Majority(); tooManyToBeLiars || stuck >= Suspicion {
+	tooManyToBeLiars := len(reports)-len(kept) >= s.Named.Replicas().Majority()
+	if tooManyToBeLiars || stuck >= Suspicion {
 		return withoutStrangers(reports, s.realPeers(all))
 	}
 	return kept

@@ -17,7 +17,7 @@ func TestAReformedSetOutvotesWhatItCannotCloseAndStaysInDoubt(t *testing.T) {
 	onACopy, unasked := votesOnly(restartedVoter(), 8), votesOnly(restartedVoter(), 8)
 	onACopy[0].Memory.CopiedIn, unasked[0].NoMemory = 1, true
 	listing := func(s Set) []Report { return votesOnly(History{Proven: true, Open: []Set{passed, s}}, 8) }
-	standIns := setOf(30, 31, 32, 33, 8, 20, 21, 22, 23)
+	standIns, forgetful := setOf(30, 31, 32, 33, 8, 20, 21, 22, 23), votesOnly(History{}, 30, 31, 32, 33)
 	for name, c := range map[string]struct {
 		fifth         []Report
 		ousted, saves bool
@@ -29,7 +29,7 @@ func TestAReformedSetOutvotesWhatItCannotCloseAndStaysInDoubt(t *testing.T) {
 		"one on a copy":                        {onACopy, true, false},
 		"one that has not shown its disk":      {unasked, true, false},
 		"one whose other set is silent":        {listing(standIns), true, false},
-		"one whose other set has forgotten it": {append(listing(standIns), votesOnly(History{}, 30, 31, 32, 33)...), true, true},
+		"one whose other set has forgotten it": {append(listing(standIns), forgetful...), true, true},
 		"one that lists strangers":             {listing(setOf(30, 31, 32, 0, 1, 2, 3, 8, 33)), true, false},
 	} {
 		self := ousting

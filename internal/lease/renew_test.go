@@ -194,7 +194,8 @@ func TestASetThatOnePeerListsIsOwedOnlyIfNothingElseWillDo(t *testing.T) {
 		t.Errorf("with two fellows: renewed %v, to %+v", ok, s)
 	}
 	for waited, want := range map[time.Duration]bool{Suspicion - 1: false, Suspicion: true} {
-		if s, ok := reformed.Renew(self, slices.Concat(liar, reports(reformed.History, 3)), now, waited); ok != want || holds(s.Owed, invented) {
+		s, ok := reformed.Renew(self, slices.Concat(liar, reports(reformed.History, 3)), now, waited)
+		if ok != want || holds(s.Owed, invented) {
 			t.Errorf("with one fellow, after %v: renewed %v, to %+v", waited, ok, s)
 		}
 	}
