@@ -88,15 +88,17 @@ func (r *Reader) See(profiles []*posting.Record) (newest []*posting.Record, err 
 }
 
 // show is See for a search that began at start. If the disk is full or slow, it returns only the
-// profiles whose newest versions were on it already, and false.
+// versions that were on it already, and false.
 func (r *Reader) show(start time.Time, profiles []*posting.Record) (shown []*posting.Record, all bool) {
+	all = true
 	for _, p := range profiles {
 		seen := r.Seen(p.Author)
-		if seen != nil && !p.Supersedes(seen) {
+		if seen != nil {
 			shown = append(shown, seen)
 		}
+		all = all && seen != nil && !p.Supersedes(seen)
 	}
-	if all = len(shown) == len(profiles); all || r.ctx.Err() != nil {
+	if all || r.ctx.Err() != nil {
 		return shown, all
 	}
 	synced := make(chan []*posting.Record, 1)

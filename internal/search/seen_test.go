@@ -24,16 +24,6 @@ func TestAStoredRecordThatIsNoProfileHidesNone(t *testing.T) {
 	}
 }
 
-func TestAProfileIsNotShownInPlaceOfANewerOneThatCouldNotBeNoted(t *testing.T) {
-	r := New(Config{Store: simdisk.NewDisk().Open()})
-	must(r.See([]*posting.Record{must(alice.Profile(1, "alice", "", "ashore"))}))
-	r.Close()
-	newer := must(alice.Profile(2, "alice", "", "at sea"))
-	if shown, all := r.show(noon, []*posting.Record{newer}); len(shown) > 0 || all {
-		t.Errorf("it shows %d profiles, and calls that all: %t", len(shown), all)
-	}
-}
-
 func TestAProfileIsNotShownBesideAnUnreadShardThatCanReplaceIt(t *testing.T) {
 	list := must(shard.PeopleLists("alice"))[0]
 	p := (&Reader{}).newPool(list.Shard, list.Matcher, posting.ID{}, shard.Top())

@@ -271,19 +271,16 @@ func TestAHotTermSpreadsOverLanesAndCools(t *testing.T) {
 	})
 }
 
-func TestAFullDiskShowsAProfileThatItHasShownBeforeUntilThatIsReplaced(t *testing.T) {
+func TestAFullDiskShowsTheProfileThatItHasShownBefore(t *testing.T) {
 	InWorld(t, 12, 100, func(t *testing.T, w *World) {
 		author, reader := w.Peers[1], w.Peers[7]
 		first := Must(author.SetProfile(w.Ctx, api.ProfileDraft{Username: "heron"}))
 		time.Sleep(Due)
 		Must(reader.Profile(w.Ctx, first.Key))
 		reader.Disk.SetFull(true)
-		if shown := Must(reader.Profile(w.Ctx, first.Key)).Results; len(shown) != 1 || shown[0].Version != first.Version {
-			t.Fatalf("got %+v", shown)
-		}
 		Must(author.SetProfile(w.Ctx, api.ProfileDraft{Username: "heron", Bio: "a version that takes more room"}))
 		time.Sleep(Due)
-		if answer := Must(reader.Profile(w.Ctx, first.Key)); !answer.Partial || len(answer.Results) > 0 {
+		if answer := Must(reader.Profile(w.Ctx, first.Key)); !answer.Partial || len(answer.Results) != 1 || answer.Results[0].Version != first.Version {
 			t.Fatalf("got %+v", answer)
 		}
 	})
