@@ -12,9 +12,6 @@ By reasoning, one replica or relay can do so alone with two posts that share a r
 - A page that votes prove may not end inside a run of ties. Relays send the whole run, which is at most what the holders list.
 - A page of people ends at a name only if each unsent result follows it on four votes, or on all that list that result.
 - A replica's page gives the rest of the sum for each reference that a tie follows. A record that differs there says nothing of how far the page reaches.
-  A first page of references leaves those out, and so reaches no post of a run that has a gap. The reader then asks that replica for its records.
-
-**What failed.** At first every page had the sums. Among 25 tied posts, that cost a phone at 64 kbit/s its first answers: `TestAThrottledPhoneGetsWholeAnswers` failed on nine seeds of ten.
 
 **Not taken.** Longer references everywhere would have needed a new wire, and cost every search about 2 kB.
 

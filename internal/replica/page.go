@@ -129,9 +129,7 @@ func (m *pageMaker) addMatch(id posting.ID, record []byte) {
 		m.ahead = min(m.ahead+1, int(read.Extra))
 	}
 	if ref := wire.RefTo(id, record); read.Brief || m.matches > int(read.Limit) || slices.Contains(read.Have, ref) {
-		// A first page of references must stay small. A reader that needs its order asks for the records.
-		terse := read.Brief && read.IsFirstPage()
-		if n := len(m.Refs); !terse && n > 0 && m.Refs[n-1].Order() == ref.Order() {
+		if n := len(m.Refs); n > 0 && m.Refs[n-1].Order() == ref.Order() {
 			m.Ties = append(m.Ties, wire.RestOf(posting.SumOf(m.lastReferred)))
 		}
 		m.Refs, m.lastReferred = append(m.Refs, ref), record

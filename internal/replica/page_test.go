@@ -15,7 +15,7 @@ func TestAPageGivesTheWholeSumsOfReferencesThatTiesFollow(t *testing.T) {
 	for _, text := range []string{"storm one", "storm two", "storm three"} {
 		entries = append(entries, shard.Entry{Shard: storm, Record: must(alice.Post(noon, text))})
 	}
-	st, read := storeOf(t, entries), wire.Read{Shard: storm, High: entries[0].Record.ID, Limit: 10}
+	st, read := storeOf(t, entries), wire.Read{Shard: storm, High: shard.Top(), Limit: 10}
 	posts := pageOf(t, st, read).Records
 	want := []uint64{wire.RestOf(posting.SumOf(posts[1])), wire.RestOf(posting.SumOf(posts[2]))}
 	read.Brief = true

@@ -176,7 +176,7 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 	// References alone get nowhere: another read would only find the same peers as busy.
 	found := g.matchesAbove(got.floor)
 	leadsOn := len(got.handovers) > len(got.folded)
-	progress := got.floor.Compare(g.read.High) <= 0 && (found > 0 || leadsOn || !g.lacksDue(candidates[n-1]))
+	progress := got.floor.Compare(g.read.High) <= 0 && (found > 0 || leadsOn || candidates[n-1].resolved)
 	if !progress || lone > maxLoneHandovers {
 		got.flaw = stuck
 	} else if lone > 0 || !complete && !g.isFull(got.floor) {

@@ -127,13 +127,12 @@ func (p *pool) reachOf(page *wire.Page, dueUpTo uint64) reach {
 	above, latest := shard.Top(), posting.OrderAt(p.verifier.Now().Add(posting.ClockSlack))
 	ties := page.Ties
 	for i, ref := range page.Refs {
-		known := p.known[ref]
-		mayBeTwin := i+1 < len(page.Refs) && page.Refs[i+1].Order() == ref.Order()
-		if mayBeTwin && len(ties) > 0 {
-			mayBeTwin, ties = known != nil && wire.RestOf(known.Sum) != ties[0], ties[1:]
+		known, isTwin := p.known[ref], false
+		if len(ties) > 0 && i+1 < len(page.Refs) && page.Refs[i+1].Order() == ref.Order() {
+			isTwin, ties = known != nil && wire.RestOf(known.Sum) != ties[0], ties[1:]
 		}
 		if known != nil {
-			if !mayBeTwin { // which would lie elsewhere among its ties
+			if !isTwin { // which would lie elsewhere among its ties
 				above = lower(above, known.ID)
 			}
 			continue

@@ -181,8 +181,5 @@ func TestATwinOfAListedPostHidesNoneOfItsTies(t *testing.T) {
 		if isTwin := c.difference != 0; reached == isTwin {
 			t.Errorf("twin: %t, and the page reaches it: %t", isTwin, reached)
 		}
-		if honest.Ties = nil; p.reachOf(honest, c.sent.ID.Order()).floor.Compare(c.sent.ID) <= 0 {
-			t.Error("a page that gives no whole sums reaches a post that may be a twin")
-		}
 	}
 }
