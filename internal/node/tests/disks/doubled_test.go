@@ -249,6 +249,18 @@ func TestKnownBugAMoveWhileTwoOfFiveAreDownFlagsAnswers(t *testing.T) {
 		time.Sleep(time.Minute)
 		expectWhole := c.SaveAllOverTheRing()
 		// For all that the others know, the original and the retired have saved a post by themselves.
+		knownbug.Always(t, func() (flagged error) {
+			for _, word := range Numbered("word", 40) {
+				answer := Must(c.Peers[0].Search(c.Ctx, api.Request{Query: word}))
+				if len(answer.Results) != 1 {
+					t.Fatalf("%s finds %d posts", word, len(answer.Results))
+				}
+				if answer.Partial {
+					flagged = errors.New("an answer is flagged 90 s after the two were retired")
+				}
+			}
+			return flagged
+		})
 		c.RunFor(25 * time.Hour)
 		time.Sleep(time.Minute)
 		expectWhole(c.Peers[0])
