@@ -6,6 +6,8 @@
  * caller never knows. The post is saved by the three members or by the three newcomers.
  * The caller and the namer may restart, and any peer may be put back to a copy or go for good.
  * The namer has the newcomers in its table from an earlier stay of theirs, which is the worst case.
+ * With -DPAIR=1 the side is two of three members, and its first is a newcomer too. Those who go are retired,
+ * and no disk is put back.
  *
  * Property: a call that ends has heard a peer that holds the saved post.
  * -DWITHOUT=RULE takes one rule out, and the property must then fail.
@@ -16,10 +18,15 @@
 #define LONE_NAMER        3
 #define SIDES_ARE_SHARED  4
 #define SHARED_UNTIL_SAVE 5
+#define A_PAIRS_NEWCOMER  6
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
 #define rule(r) (WITHOUT != r)
+
+#ifndef PAIR
+#define PAIR 0
+#endif
 
 #define MEMBERS      7
 #define NEWCOMERS    56
@@ -40,7 +47,8 @@ byte i, unheard, restored, namers;
 #define steady(i) (!has(gone | behind, i))
 
 inline call() {
-	unheard = count(gone & MEMBERS);
+	unheard = count(gone & MEMBERS & ~PAIR);
+	unheard = unheard + (PAIR && unheard > 0 && rule(A_PAIRS_NEWCOMER));
 	for (i : 0 .. 2) {
 		restored = restored + (!has(gone, i) && (has(behind, i) || copyUntil[i] >= since))
 	}
@@ -57,7 +65,7 @@ inline call() {
 }
 
 #define MEMBER(p) \
-	:: d_step { steady(p) && !has(copies, p) -> \
+	:: d_step { !PAIR && steady(p) && !has(copies, p) -> \
 		behind = behind | one(p); holders = holders & ~one(p); copies = copies | cut << p; printf("peer %d is put back\n", p) } \
 	:: d_step { has(behind & ~gone, p) -> \
 		behind = behind & ~one(p); copyUntil[p] = (rule(DATE_CATCHING_UP) -> now : copyUntil[p]); printf("peer %d catches up\n", p) } \

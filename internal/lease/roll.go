@@ -39,6 +39,8 @@ type Attendance struct {
 	Disk   Lineage `cbor:"8,keyasint,omitzero"`
 	// Retired are the tags of the Absent that are gone for good.
 	Retired []uint32 `cbor:"9,keyasint,omitzero"`
+	// StartedOver is the Unix time at which its side last gave up on members while it was not Whole, or 0.
+	StartedOver int64 `cbor:"10,keyasint,omitzero"`
 }
 
 // Within reports whether it lists no more than an answer may.
@@ -68,6 +70,7 @@ func (a *Attendance) Renew(later Attendance, place func(peerid.Peer) ring.Positi
 		}
 	}
 	a.Next, a.Starts, a.Disk, a.Retired = later.Next, later.Starts, later.Disk, later.Retired
+	a.StartedOver = max(a.StartedOver, later.StartedOver)
 }
 
 // Absentee is a peer that may have been storing until a Unix time.
@@ -172,11 +175,11 @@ func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
 	s.countNamed(&t, false)
 	// A side has three members. If two cannot speak for it, one peer's word on its newcomers and its disks must do.
 	restored := restoredSince(roll.Present, s.RollSince(), false)
-	if len(t.unheard)+restored >= ring.Quorum-1 {
+	if len(t.unheard)+s.unnamed(&t)+restored >= ring.Quorum-1 || s.mayHaveOutlivedASide(roll.Present[0]) {
 		s.countNamed(&t, true)
 		restored = restoredSince(roll.Present, s.RollSince(), true)
 	}
-	unheard := len(t.unheard)
+	unheard := len(t.unheard) + s.unnamed(&t)
 	progress.Ask = t.ask
 	progress.Unheard = unheard + max(restored, distrusted(roll.Present, unheard > 0, t.missesOnlyTheRetired()))
 	if done && progress.Unheard < ring.Quorum && !slices.ContainsFunc(s.Owed, roll.mostlyCopies) {
@@ -191,6 +194,21 @@ func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
 		}
 	}
 	return s, progress
+}
+
+// mayHaveOutlivedASide reports whether a peer has given up on members that may have gone on without it.
+func (h *History) mayHaveOutlivedASide(p Present) bool {
+	return !h.listsEverySet() && p.StartedOver >= h.RollSince()
+}
+
+// unnamed counts a newcomer that nobody is left to name.
+// Two of the retired may have been a majority, and saved with it.
+func (s *State) unnamed(t *tally) int {
+	missesRetired := func(p Present) bool {
+		return slices.ContainsFunc(p.Retired, func(tag uint32) bool { return t.unheard[tag] })
+	}
+	present := t.roll.Present
+	return btoi(slices.ContainsFunc(present, missesRetired) && slices.ContainsFunc(present, s.mayHaveOutlivedASide))
 }
 
 // conclude ends the partial mark on answers that would suffice, unless too many of them have run out.

@@ -157,6 +157,7 @@ func (r *Replica) attend(poll wire.Poll, stands standing.Report) *lease.Attendan
 
 func (r *Replica) attendance(known standing.Roll, stands standing.Report, since int64) lease.Attendance {
 	answer := lease.Attendance{Enrolled: stands.Enrolled, CopyUntil: r.stamps.copyUntil(r.Clock.Now())}
+	answer.StartedOver = stands.StartedOver
 	answer.Starts, answer.Disk = r.stamps.startsSince(since)
 	for _, a := range known.Absent[:min(len(known.Absent), wire.MaxAbsentees)] {
 		answer.Absent = append(answer.Absent, lease.Absentee{Peer: lease.Tag(a.ID), Pos: a.Pos, Until: a.Until})

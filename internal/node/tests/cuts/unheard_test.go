@@ -107,3 +107,36 @@ func TestAPostOutlivesTheRetirementOfMostOfItsStandIns(t *testing.T) {
 		}
 	})
 }
+
+// Two of three are a majority, and save with newcomers of whom no survivor has heard, or only one.
+func TestWhatTheRetiredSavedWithUnknownNewcomersIsFlaggedAsMissing(t *testing.T) {
+	for _, story := range []struct{ newcomers, sleepers int }{{1, 1}, {5, 2}} {
+		t.Run(fmt.Sprintf("%+v", story), func(t *testing.T) {
+			OverDays(t, 3, 0, func(_ *testing.T, c *Calendar) {
+				time.Sleep(time.Minute)
+				sleepers := c.Peers[3-story.sleepers:]
+				putToSleep(c.Peers[2:])
+				time.Sleep(30 * time.Second)
+				joinApart(c, story.newcomers, c.Peers[0], nil)
+				wake := putToSleep(sleepers)
+				time.Sleep(30 * time.Second)
+				posts := []api.Receipt{c.Save(c.Peers[0], api.Draft{Text: "storm"})}
+				dead := slices.Concat(c.Peers[:3-story.sleepers], c.Peers[3:])
+				c.KillAll(dead)
+				wake()
+				time.Sleep(35 * time.Second)
+				for _, p := range sleepers {
+					for _, known := range Must(p.Peers(c.Ctx)) {
+						if slices.Contains(IDs(dead), known.Peer) {
+							Must(0, p.Retire(c.Ctx, []string{known.Peer}))
+						}
+					}
+				}
+				time.Sleep(20 * time.Second)
+				joined, _ := joinApart(c, 3, c.Peers[2], nil)
+				c.NeverWrong(Due, joined, posts)
+				c.Save(joined[0], api.Draft{Text: "calm"})
+			})
+		})
+	}
+}
