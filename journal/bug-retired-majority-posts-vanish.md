@@ -15,7 +15,7 @@ The retired are still passed over where the caller's history lists every set tha
 
 **Not taken.** Counting the retired after every break is simpler, but retiring four of nine would then end no flag. Going by the caller's own standing, and not the history's, is wrong for a distant member that has only just become a replica.
 
-**Cost.** After half or more are lost and retired, every range is `partial` for a day, not only those that lost three replicas. So is a range that lost five voters, or whose holders all restarted or slept during a split. Copies count with the retired, so two retired and one moved folder can do the same. Writes resume as before.
+**Cost.** After half or more are lost and retired, every range is `partial` for a day, not only those that lost three replicas. So is a range that lost five voters, or whose holders all restarted or slept during a split. Copies count with the retired, so two retired and one moved folder can do the same. Posts and deletes resume as before, but a change of a profile waits for its author's flag.
 
 **What is left.** Liars or snapshots can give both sides of a cut a majority. If one side then dies and is retired, the other's flags end at once.
 

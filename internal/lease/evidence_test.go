@@ -1,9 +1,12 @@
 package lease
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 // inDoubt has a lease as of now, and owes a set.
@@ -101,4 +104,18 @@ func TestTheRetiredAreUnheardWhereTheyCanHaveSavedUnseen(t *testing.T) {
 			}
 		}
 	}
+}
+
+// An honest voter could list such a set, and two replicas are too few to re-form.
+func TestKnownBugASetThatNeedsALiarsVoteOwesWhatItInvents(t *testing.T) {
+	invented := setOf(20, 21, 22, 23, 24)
+	heard := slices.Concat(reports(caughtUp, 1), votesOnly(History{Informed: true, Proven: true}, 6, 7),
+		votesOnly(History{Informed: true, Proven: true, Owed: []Set{invented}}, 8))
+	knownbug.Always(t, func() error {
+		s, _ := Founded(setOf(span(0, 9)...)).Renew(Self{ID: idOf(0), Wall: noon}, heard, now, Suspicion)
+		if holds(s.Owed, invented) {
+			return errors.New("the invented set is owed")
+		}
+		return nil
+	})
 }
