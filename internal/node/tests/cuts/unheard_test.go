@@ -110,18 +110,21 @@ func TestAPostOutlivesTheRetirementOfMostOfItsStandIns(t *testing.T) {
 
 // Two of three are a majority, and save with newcomers of whom no survivor has heard, or only one.
 func TestWhatTheRetiredSavedWithUnknownNewcomersIsFlaggedAsMissing(t *testing.T) {
-	for _, story := range []struct{ newcomers, sleepers int }{{1, 1}, {5, 2}} {
+	for _, story := range []struct{ members, early, newcomers, late int }{{3, 1, 1, 0}, {3, 1, 5, 1}, {4, 2, 5, 1}} {
 		t.Run(fmt.Sprintf("%+v", story), func(t *testing.T) {
-			OverDays(t, 3, 0, func(_ *testing.T, c *Calendar) {
+			OverDays(t, story.members, 0, func(_ *testing.T, c *Calendar) {
 				time.Sleep(time.Minute)
-				sleepers := c.Peers[3-story.sleepers:]
-				putToSleep(c.Peers[2:])
-				time.Sleep(30 * time.Second)
+				awake := story.members - story.early - story.late
+				sleepers := c.Peers[awake:]
+				for i := range story.early {
+					putToSleep(sleepers[i : i+1])
+					time.Sleep(30 * time.Second)
+				}
 				joinApart(c, story.newcomers, c.Peers[0], nil)
 				wake := putToSleep(sleepers)
 				time.Sleep(30 * time.Second)
 				posts := []api.Receipt{c.Save(c.Peers[0], api.Draft{Text: "storm"})}
-				dead := slices.Concat(c.Peers[:3-story.sleepers], c.Peers[3:])
+				dead := slices.Concat(c.Peers[:awake], c.Peers[story.members:])
 				c.KillAll(dead)
 				wake()
 				time.Sleep(35 * time.Second)
@@ -133,7 +136,7 @@ func TestWhatTheRetiredSavedWithUnknownNewcomersIsFlaggedAsMissing(t *testing.T)
 					}
 				}
 				time.Sleep(20 * time.Second)
-				joined, _ := joinApart(c, 3, c.Peers[2], nil)
+				joined, _ := joinApart(c, 3, sleepers[0], nil)
 				c.NeverWrong(Due, joined, posts)
 				c.Save(joined[0], api.Draft{Text: "calm"})
 			})
