@@ -1,6 +1,11 @@
 package relay
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
+)
 
 func TestOnlyTheLargerCrowdLeads(t *testing.T) {
 	for _, mostAreLong := range []bool{false, true} {
@@ -13,5 +18,16 @@ func TestOnlyTheLargerCrowdLeads(t *testing.T) {
 				t.Fatalf("at request %d the usual page leads: %t", i, leads)
 			}
 		}
+	}
+}
+
+func TestItTakesTwoPeersAtOneTimeToMakeACrowd(t *testing.T) {
+	long, now := &topic{}, time.Now()
+	first, second, later := peerid.ID{1}, peerid.ID{2}, now.Add(time.Minute)
+	if !long.isAlone(first, now) || !long.isAlone(first, now.Add(time.Second)) || !long.isAlone(second, later) {
+		t.Error("a lone reader counts as a crowd")
+	}
+	if long.isAlone(first, later) {
+		t.Error("two readers do not")
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/hot"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -45,6 +46,9 @@ type topic struct {
 	credit int
 	// lead is how many more of the latest requests were for this usual page than for a long one.
 	lead int
+	// askedBy is who last asked for this long page, at askedAt.
+	askedBy peerid.ID
+	askedAt time.Time
 }
 
 // topicFor fails if there have been too many new ones.
@@ -98,6 +102,15 @@ func (t *topic) leadsAfter(long bool) bool {
 		t.lead = min(t.lead+1, maxLead)
 	}
 	return t.fed && t.lead >= 0
+}
+
+// isAlone counts a request, and reports whether it would start a feed that nobody else has lately asked for.
+func (t *topic) isAlone(asker peerid.ID, now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	follows := t.askedBy != asker && now.Sub(t.askedAt) < idleTicks*hot.Tick
+	t.askedBy, t.askedAt = asker, now
+	return !t.fed && !follows
 }
 
 func (t *topic) kept() []*relayPage {

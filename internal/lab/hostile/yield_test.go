@@ -3,7 +3,6 @@ package hostile
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/hot"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/search"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -36,21 +34,18 @@ func TestInAStrainedNetworkOneReaderWakesNoTreeOfLongPages(t *testing.T) {
 }
 
 // The reader's contacts name such a relay in about one search of thirty.
-func TestKnownBugAnIdleRelayPassesOnALongPageInAStrainedNetwork(t *testing.T) {
-	knownbug.InOneOf(t, 5, func(t *testing.T) error {
-		long, _ := afterALongPage(t, true, func(w *world, long *longPages) {
-			ctx, cancel := context.WithTimeout(w.ctx, time.Second)
-			defer cancel()
-			paced(len(w.members), time.Millisecond, func(i int) {
-				request := *long.request.Load()
-				_, _ = wire.RelayMethod.Call(ctx, w.reader.Client().Endpoint, w.members[i].peer(), request) // most refuse
-			})
+func TestInAStrainedNetworkAnIdleRelayPassesOnNoLongPage(t *testing.T) {
+	long, _ := afterALongPage(t, true, func(w *world, long *longPages) {
+		ctx, cancel := context.WithTimeout(w.ctx, time.Second)
+		defer cancel()
+		paced(len(w.members), time.Millisecond, func(i int) {
+			request := *long.request.Load()
+			_, _ = wire.RelayMethod.Call(ctx, w.reader.Client().Endpoint, w.members[i].peer(), request) // they refuse
 		})
-		if n := long.passedOn.Load(); n > 0 {
-			return fmt.Errorf("relays asked each other for %d long pages", n)
-		}
-		return nil
 	})
+	if n := long.passedOn.Load(); n > 0 {
+		t.Errorf("relays asked each other for %d long pages", n)
+	}
 }
 
 // longPages is what relays have seen of the requests for those.
