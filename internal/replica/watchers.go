@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -159,6 +160,12 @@ func (r *Replica) serveWatch(ctx context.Context, from peerid.Peer, request wire
 // tipWatchers follows the sync of a new entry.
 func (r *Replica) tipWatchers(e *shard.Entry) {
 	for _, tip := range r.watchers.tipsFor(e, r.Clock.Elapsed()) {
-		wire.TipMethod.Tell(r.Endpoint, tip.to, tip.Tip)
+		send := func() { wire.TipMethod.Tell(r.Endpoint, tip.to, tip.Tip) }
+		send()
+		r.workers.TryGo(func() {
+			if async.Sleep(r.ctx, wire.TipRepeat) {
+				send()
+			}
+		})
 	}
 }

@@ -14,7 +14,7 @@ var (
 	WatchMethod = transport.Method[Watch, Watching]{
 		Code: opcode.Watch, Class: transport.Search, Spared: true, Habitual: true, Prompts: true,
 	}
-	// TipMethod is sent once, to the address that has asked for it, and is not answered.
+	// TipMethod is sent twice, to the address that has asked for it, and is not answered.
 	TipMethod = transport.Method[Tip, struct{}]{
 		Code: opcode.Tip, Class: transport.Search, Habitual: true, Exact: true, Quick: true,
 	}
@@ -27,6 +27,8 @@ const (
 	WatchLife = WatchRenewal + 10*time.Second
 	// MaxTips is the most that a watch draws in each WatchRenewal.
 	MaxTips = 8
+	// TipRepeat is the pause before a tip's second copy. The other holders may withhold theirs.
+	TipRepeat = 500 * time.Millisecond
 )
 
 // Watch begins a watch on a shard's matches, or renews one if it has no shard.

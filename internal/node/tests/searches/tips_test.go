@@ -14,6 +14,7 @@ import (
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -72,10 +73,30 @@ func (r resting) expectRest() {
 
 func TestTwoHoldersThatWithholdTipsDelayNothing(t *testing.T) {
 	whileResting(t, 2, func(_ *testing.T, r resting, _ *sync.Map) {
-		for _, p := range []*Peer{r.author, r.holders[2], r.phone} {
-			Offline(p, false) // which ends all loss: a lone tip that is lost has a limit of its own
-		}
 		followsPromptly(r.World, r.Stream, r.author, 2*time.Second)
+	})
+}
+
+func TestTheLossOfEachTipsFirstCopyDelaysNothing(t *testing.T) {
+	whileResting(t, 0, func(_ *testing.T, r resting, _ *sync.Map) {
+		var lost sync.Map
+		r.Tune = func(cfg *node.Config) {
+			cfg.ClientOnly = true
+			cfg.Intercept = func(_ context.Context, _ uint8, _ peerid.Peer, request any, next func() (any, error)) (any, error) {
+				if tip, ok := request.(wire.Tip); ok {
+					if _, again := lost.LoadOrStore(tip, true); !again {
+						return nil, transport.ErrSilent
+					}
+				}
+				return next()
+			}
+		}
+		r.phone = r.Add()
+		r.Eventually("the phone is ready", func() bool { return Must(r.phone.Status(r.Ctx)).Ready })
+		stream := r.Watch(r.phone, "storm")
+		time.Sleep(time.Minute)
+		r.expectRest()
+		followsPromptly(r.World, stream, r.author, 2*time.Second)
 	})
 }
 
