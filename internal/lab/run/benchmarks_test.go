@@ -60,10 +60,6 @@ func TestABlackoutIsJudgedDuringAndAfter(t *testing.T) {
 func TestPhonesAreJudgedByTheirLinks(t *testing.T) {
 	t.Parallel()
 	s := small(t, "phones", "peers=80", "data=2", "warmup=15s", "for=80s", "jumping-links=40%", "settle=1s")
-	record, _, err := runVirtually(t, s, time.Hour)
-	if err != nil {
-		t.Fatal(err)
-	}
-	mustJudge(t, record, "on ordinary links, one word", "first search after it opens", "round trip of 700 ms",
+	mustJudge(t, mustPass(t, s), "on ordinary links, one word", "first search after it opens", "round trip of 700 ms",
 		"on slow links", string(history.QuietWatch), string(history.AuthorsWatch), string(history.BurstDelay))
 }

@@ -40,8 +40,8 @@ func TestABurstOfPostsOnAThinLinkIsSavedAndSparesSearches(t *testing.T) {
 // Searches are flagged meanwhile in up to one run of ten.
 func TestABurstOfPostsOnAPoorLinkIsSaved(t *testing.T) {
 	for _, link := range []thinLink{
-		{64, 300 * time.Millisecond, 4 * time.Minute},
-		{128, 50 * time.Millisecond, 2 * time.Minute},
+		{64, 300 * time.Millisecond, 3 * time.Minute},
+		{128, 50 * time.Millisecond, 90 * time.Second},
 	} {
 		t.Run(fmt.Sprint(link.kbit, " kbit/s, queue ", link.queue), func(t *testing.T) { t.Log(link.saveABurst(t)) })
 	}
