@@ -9,6 +9,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/async"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
@@ -43,6 +44,18 @@ func keepSearching(w *World, reader *Peer) (stop func()) {
 
 func TestAMemberThatCannotBeSparedStopsFloodingItsThinLink(t *testing.T) {
 	Long(t)
+	if err := floodsAThinLinkAfter(t, time.Minute); err != nil {
+		t.Error(err)
+	}
+}
+
+// A round of measuring takes seconds, and at most halves the budget.
+func TestKnownBugAMemberStillFloodsItsThinLinkAfterTenSeconds(t *testing.T) {
+	Long(t)
+	knownbug.InOneOf(t, 3, func(t *testing.T) error { return floodsAThinLinkAfter(t, 10*time.Second) })
+}
+
+func floodsAThinLinkAfter(t *testing.T, wait time.Duration) (err error) {
 	InWorld(t, 5, 1000, func(t *testing.T, w *World) {
 		w.Tune = withDefaultUpload
 		w.Grow(1)
@@ -50,16 +63,17 @@ func TestAMemberThatCannotBeSparedStopsFloodingItsThinLink(t *testing.T) {
 		fillHarbour(w)
 		setUplink(home, 64_000)
 		defer keepSearching(w, reader)()
-		time.Sleep(time.Minute)
+		time.Sleep(wait)
 		before := home.Host.Drops().QueueFull
 		time.Sleep(10 * time.Second)
 		if dropped := home.Host.Drops().QueueFull - before; dropped > 100 {
-			t.Errorf("its link still drops %d datagrams in 10 s", dropped)
+			err = fmt.Errorf("its link still drops %d datagrams in 10 s", dropped)
 		}
 		if !home.Client().Overlay.IsMember() {
 			t.Error("it has left a network of six")
 		}
 	})
+	return err
 }
 
 func TestAMemberOnAThinLinkStopsStoringUntilThatWidens(t *testing.T) {
