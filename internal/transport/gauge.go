@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -13,8 +14,9 @@ import (
 const (
 	// pairBytes make a request of two full datagrams. The slowest link on their way sets the gap between them.
 	pairBytes = 2*pieceBytes - 3
-	// pairSpacing lets one pair leave a link of 64 kbit/s before the next is sent.
-	pairSpacing = 400 * time.Millisecond
+	// pairSpacing lets one pair leave a link of 64 kbit/s before the next is sent. Up to half as much is added
+	// at random, or all of a round's pairs could fall in step with the answers that fill the link's queue.
+	pairSpacing = 320 * time.Millisecond
 )
 
 var pairMethod = Method[[]byte, pairReply]{Code: opcode.Pair, Class: Membership, Quick: true, Prompts: true}
@@ -69,7 +71,7 @@ func (e *Endpoint) GaugeLink(ctx context.Context, partners []peerid.Peer) upload
 			}
 		})
 		select {
-		case <-time.After(pairSpacing):
+		case <-time.After(pairSpacing + rand.N(pairSpacing/2)):
 		case <-ctx.Done():
 		}
 		if ctx.Err() != nil {

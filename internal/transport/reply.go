@@ -48,7 +48,9 @@ func (e *Endpoint) payAndFlush(x *exchange, pieces pieceSet) burst {
 		cost += wireBytes(kindAnswer.overhead()+maxFrameHeader, x.addr) // for the status that brings a token
 	}
 	if x.work.Bytes = cost - x.prepaid; x.work.Bytes <= 0 || e.outflow.Answer(e.now(), x.work) {
-		x.prepaid = max(cost, x.prepaid)
+		if x.prepaid = max(cost, x.prepaid); x.sent == 0 {
+			e.outflow.Replied(false)
+		}
 		return e.flush(x)
 	}
 	if x.sent > 0 {
@@ -76,6 +78,9 @@ func (x *exchange) withToken(f frame) frame {
 // continueReply acts on a frame that arrives once the reply exists.
 func (e *Endpoint) continueReply(x *exchange, f *frame, asked bool) burst {
 	all := allPieces(len(x.reply))
+	if asked && x.sent >= all.count() {
+		e.outflow.Replied(true)
+	}
 	switch {
 	case asked && x.sent >= resendFactor*all.count()+resendAllowance:
 		return e.signal(x, frame{typ: frameBusy})

@@ -11,7 +11,7 @@ const (
 	witnesses, few = 2, 4
 	// linkShare is the part of a link that the budget takes. The rest is for the bursts that the ceiling allows.
 	linkShare = 0.8
-	// A lost request raises the doubt by lossWeight and any other lowers it by one, so it grows beyond an eighth lost.
+	// A lost message raises the doubt by lossWeight and any other lowers it by one, so it grows beyond an eighth lost.
 	lossWeight, enoughDoubt = 7, 4 * 7
 )
 
@@ -35,27 +35,34 @@ type Reading struct {
 
 // gauge tells when the link is worth measuring. Loss and delay have other causes too, so they set no budget.
 type gauge struct {
-	doubt int
+	// A few small requests can slip between the bursts that overflow a link. Any caller can feign the loss of replies.
+	requests, replies doubt
 	// roundAt is when the last round began.
 	roundAt time.Duration
 }
 
-func (g *gauge) hear(how Arrival) {
+// doubt weighs the messages that were lost against the others. Once it is enough, it stays.
+type doubt int
+
+func (d *doubt) note(lost bool) {
 	switch {
-	case g.loses():
-	case how == AfterLoss:
-		g.doubt += lossWeight
+	case d.isEnough():
+	case lost:
+		*d += lossWeight
 	default:
-		g.doubt = max(g.doubt-1, 0)
+		*d = max(*d-1, 0)
 	}
 }
 
-func (g *gauge) loses() bool { return g.doubt >= enoughDoubt }
+func (d *doubt) isEnough() bool { return *d >= enoughDoubt }
+
+// Replied counts a reply that has left, or that a caller has asked for again.
+func (s *Scheduler[T]) Replied(again bool) { s.gauge.replies.note(again) }
 
 // DoubtsLink reports whether answers since the last round suggest that the link carries less than the budget.
 func (s *Scheduler[T]) DoubtsLink() bool {
 	queues := s.window.cutAt > s.gauge.roundAt && s.LinkRate() < s.Budget()
-	return !s.unlimited && (queues || s.gauge.loses())
+	return !s.unlimited && (queues || s.gauge.requests.isEnough() || s.gauge.replies.isEnough())
 }
 
 // Budget returns the bytes a second that the shares divide.
@@ -74,7 +81,7 @@ func (s *Scheduler[T]) ProvesBudget(samples []Sample) bool {
 func (s *Scheduler[T]) FitLink(now time.Duration, samples []Sample) Reading {
 	s.advance(now)
 	set, before := s.ceiling.bytesPerSecond, s.Budget()
-	if len(samples) == 0 && !s.gauge.loses() { // that is a cut or a pause
+	if len(samples) == 0 && !s.gauge.requests.isEnough() { // that is a cut or a pause
 		return Reading{Lowered: before < set}
 	}
 	proven := provenBudget(samples, witnesses)

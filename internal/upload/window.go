@@ -131,7 +131,7 @@ func (s *Scheduler[T]) Launch(now time.Duration, bytes int) Flight {
 // Answered learns of the link from the first answer to a burst.
 func (s *Scheduler[T]) Answered(now time.Duration, f Flight, how Arrival) {
 	s.window.hear(now, f, how)
-	s.gauge.hear(how)
+	s.gauge.requests.note(how == AfterLoss)
 }
 
 // SetRoundTrip gives the typical one of flights that are not Loaded.
