@@ -169,7 +169,7 @@ func TestEveryReplicaSendsPartOfALargeShard(t *testing.T) {
 }
 
 // The copy can be over before every replica has had a turn.
-func TestEveryReplicaSendsPartOfALargeShardWithNoBudget(t *testing.T) {
+func TestKnownBugWithNoBudgetOneReplicaSendsNextToNoneOfALargeShard(t *testing.T) {
 	Long(t)
 	knownbug.InOneOf(t, 40, func(t *testing.T) (bug error) {
 		InWorld(t, ring.Replicas-1, 10_000, func(t *testing.T, w *World) {
