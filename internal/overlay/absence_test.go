@@ -77,7 +77,7 @@ func TestASplitOfWideTablesHeals(t *testing.T) {
 		w.hold("the majority goes on, flagged", 40*time.Second, func() error { return stand(a, standing.Split) })
 		heal()
 		w.await("the end of the split", time.Minute, func() error { return errors.Join(stand(w.peers, standing.Whole), agreeNearby(w.peers)) })
-		w.await("all tables", spreadTime+time.Minute, func() error { return agreeFully(w.peers) })
+		w.await("all tables", time.Minute, func() error { return agreeFully(w.peers) })
 	})
 }
 
