@@ -45,3 +45,23 @@ func TestANewerExportOfMetaDoublesNoEditedPost(t *testing.T) {
 	member.run(0, "imported 1 post", "import", "--as", "captions", "--was-public", "--newest", export("Home"))
 	member.awaitPosts(key, "Home")
 }
+
+func TestTheNewestExportOfMetaDeletesNoPostFromElsewhere(t *testing.T) {
+	t.Parallel()
+	member := newUser(t, sharedPeers(t)[2].Dir)
+	key := runJSON[api.Identity](member, "identity", "create", "crossposts").Key
+	var texts []string
+	for _, export := range []struct{ text, name, format string }{
+		{"Bay", "rows.csv", "text,time\n%s,2023-11-14T22:15:17Z\n"},
+		{"Dusk", "posts_1.json", `[{"media":[{"creation_timestamp":1700000117,"title":%q}]}]`},
+		{"Ferry", "your_posts_1.json", `[{"timestamp":1700000117,"data":[{"post":%q}]}]`},
+		{"Tide", "threads_and_replies.json", `[{"media":[{"creation_timestamp":1700000117,"title":%q}]}]`},
+	} {
+		path := filepath.Join(t.TempDir(), export.name)
+		check(t, os.WriteFile(path, fmt.Appendf(nil, export.format, export.text), 0o600))
+		member.run(0, "imported 1 post",
+			"import", "--as", "crossposts", "--was-public", "--facebook-public", "--newest", path)
+		texts = append(texts, export.text)
+		member.awaitPosts(key, texts...)
+	}
+}

@@ -78,8 +78,8 @@ type Record struct {
 	SourceID, Origin string
 	// Edited is when the text was last changed there, and zero if it never was.
 	Edited time.Time
-	// MayBeEdited says that the format keeps a post's time through an edit, and shows neither that nor an id.
-	MayBeEdited bool
+	// Service is set for one whose format keeps a post's time through an edit, and shows neither that nor an id.
+	Service string
 	// Former lists what earlier releases of the importer made of this record, where that differs.
 	Former []Version
 	// Author is what the file calls the record's author, if it names one.
@@ -165,7 +165,7 @@ type draft struct {
 	unknown                 []Field
 	withdraws               []string
 	vanishes                bool
-	mayBeEdited             bool
+	service                 string
 	anyonesTime             bool // it is not a server's own
 	leftOut                 Reason
 	problem                 error
@@ -276,7 +276,7 @@ func (r *reader) check(d draft) Record {
 		return Record{LeftOut: Unreadable, Problem: err}
 	}
 	record := Record{Text: body, Time: at.UTC(), Caution: d.caution, Unproven: d.unproven, Unknown: d.unknown}
-	record.MayBeEdited = d.mayBeEdited
+	record.Service = d.service
 	record.Dating, record.Zone = r.datingOf(d, at)
 	record.Former, record.Shortened = r.versionsOf(d, record), shortened
 	if bare != body && bare != "" { // as earlier releases read it

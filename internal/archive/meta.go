@@ -51,7 +51,7 @@ func (r *reader) fromFacebook(cells []cell) draft {
 		return draft{fatal: errFacebook}
 	}
 	shown := facebookMention.ReplaceAllString(bytewise(facebookText(cells)), "$1")
-	d := draft{text: shown, time: cellNamed(cells, "timestamp").value, mayBeEdited: true}
+	d := draft{text: shown, time: cellNamed(cells, "timestamp").value, service: "facebook"}
 	address := cellNamed(cells, "attachments").at("", "data", "", "external_context", "url").value
 	if d.text != "" && !strings.Contains(d.text, address) {
 		d.text += "\n" + address
@@ -61,14 +61,18 @@ func (r *reader) fromFacebook(cells []cell) draft {
 
 // fromMeta takes the text and time of a post from its first medium, unless it has its own.
 func (r *reader) fromMeta(cells []cell) draft {
-	if private, err := r.isOfPrivateAccount(r.files[len(r.files)-1]); private || err != nil {
+	file := r.files[len(r.files)-1]
+	if private, err := r.isOfPrivateAccount(file); private || err != nil {
 		return draft{leftOut: NotPublic, fatal: err}
 	}
 	own := func(name string) string {
 		return cmp.Or(cellNamed(cells, name).value, cellNamed(cells, "media").at("", name).value)
 	}
 	d := draft{text: bytewise(own("title")), time: own("creation_timestamp"), unproven: maybePrivateProfile}
-	d.mayBeEdited = true
+	d.service = "instagram"
+	if cellNamed(cells, "media").at("", "text_app_post").nested || threadsFiles.MatchString(file) {
+		d.service = "threads"
+	}
 	d.attached = bytewise(cellNamed(cells, "media").at("", "text_app_post", "snippet_text_attachment").value)
 	return r.screen(d, without(cells, "media", "title", "creation_timestamp"))
 }

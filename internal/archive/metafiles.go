@@ -24,7 +24,7 @@ type metaService struct {
 
 // metaServices may share one export. Each has its own audience, so only the first that is there is read.
 var metaServices = []metaService{
-	{"Threads", regexp.MustCompile(`^threads_and_replies\.json$`), "text_post_app_text_post_app_profile"},
+	{"Threads", threadsFiles, "text_post_app_text_post_app_profile"},
 	{"Instagram", regexp.MustCompile(`^(posts_\d+|reels)\.json$`), "profile_user"},
 	{"Facebook", regexp.MustCompile(`^your_posts(__check_ins__photos_and_videos)?_\d+\.json$`), ""},
 }
@@ -32,6 +32,7 @@ var metaServices = []metaService{
 const profileFile = "personal_information.json"
 
 var (
+	threadsFiles = regexp.MustCompile(`^threads_and_replies\.json$`)
 	profileFiles = regexp.MustCompile("^" + regexp.QuoteMeta(profileFile) + "$")
 	// profileFolders are where exports have had that file, from their top.
 	profileFolders = []string{

@@ -60,8 +60,8 @@ func versionsOf(post archive.Record) (versions []api.OtherPost) {
 	if native := post.Native; native != nil {
 		return []api.OtherPost{{Text: post.Text, Time: post.Time, Labels: native.Labels, Payload: native.Payload}}
 	}
-	if post.SourceID != "" {
-		mark := source.MarkOf(post.SourceID, post.Edited)
+	if sourceOf(post) != "" {
+		mark := source.MarkOf(sourceOf(post), post.Edited)
 		versions = append(versions, api.OtherPost{Text: post.Text, Time: post.Time, Payload: mark.Payload()})
 	}
 	for _, v := range unmarkedVersions(post) {

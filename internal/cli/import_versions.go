@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -64,11 +65,11 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	// What an earlier release made of this record can be what another record of the file now is.
 	post.Former = slices.DeleteFunc(slices.Clone(post.Former), func(v archive.Version) bool { return s.holds(v.Text, v.Time) })
 	p := plan{draft: api.Draft{Text: post.Text, Time: post.Time}}
-	mark, marked := source.MarkOf(post.SourceID, post.Edited), post.SourceID != "" && isTimed(post)
+	mark, marked := source.MarkOf(sourceOf(post), post.Edited), sourceOf(post) != "" && isTimed(post)
 	if marked {
 		p.draft.Payload = mark.Payload()
 	}
-	edited := (!post.Edited.IsZero() || post.MayBeEdited) && isTimed(post)
+	edited := (!post.Edited.IsZero() || post.Service != "") && isTimed(post)
 
 	var same, older, unknown []api.Post
 	for _, other := range there {
@@ -82,10 +83,14 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 			// It only shares the minute, or the time that an earlier release read.
 		case !isCopy(other, post) && s.holds(other.Text, other.Time):
 			// It is another post of this file.
+		case related && post.Service != "":
+			unknown = append(unknown, other)
 		case related && its.Edited >= mark.Edited:
 			return plan{draft: offerOf(other), leftOut: otherVersion, rival: other.ID}
 		case related:
 			older = append(older, other)
+		case post.Service != "" && s.isNewest:
+			// It may be another service's, and so is never replaced.
 		case len(other.Payload) == 0 || hasMark && !marked:
 			unknown = append(unknown, other)
 		}
@@ -97,7 +102,7 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	case len(same) > 0:
 		p.draft = offerOf(same[0])
 	case len(older) > 0:
-	case edited && s.isNewest && len(unknown) == 1 && mayReplace(post, unknown[0]):
+	case edited && s.isNewest && len(unknown) == 1 && unknown[0].Time.Unix() == post.Time.Unix():
 		older = unknown
 	case len(unknown) > 0 && (edited || marked && s.hasSeconds):
 		return plan{leftOut: maybeThere, rival: unknown[0].ID}
@@ -118,10 +123,8 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	return p
 }
 
-// mayReplace spares a post that only shares the minute, and one that is marked as another service's.
-func mayReplace(post archive.Record, other api.Post) bool {
-	return other.Time.Unix() == post.Time.Unix() && (!post.MayBeEdited || len(other.Payload) == 0)
-}
+// sourceOf returns what a post's mark names, or "" if it gets none.
+func sourceOf(post archive.Record) string { return cmp.Or(post.SourceID, post.Service) }
 
 // planNative keeps a post that is there already out of the import, or taking that back would delete the original.
 func (s *survey) planNative(post archive.Record, there []api.Post) plan {
