@@ -8,7 +8,7 @@
 
 **Fix.** A caller with 480 terms pending gets a 429. That follows the upload that the gateway really has, which a price in tokens would not.
 
-**Cost.** A caller's writes are taken one at a time, and each reads the outbox.
+**Cost.** Each write reads the outbox. At first they were also taken one at a time, which [made replies late](bug-gateway-answers-writes-late.md).
 
 **What is left.** Callers from many addresses can still fill the upload. A member's own short posts still wait behind their own backlog of long ones.
 

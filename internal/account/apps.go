@@ -207,6 +207,15 @@ func (a *Account) Verify(signed api.Prepared) (*posting.Record, error) {
 	return record, nil
 }
 
+// HasTaken reports whether a signed write, or its request, is known to be pending or made.
+func (a *Account) HasTaken(record *posting.Record, requestID string) bool {
+	if a.publisher.HasTaken(record, requestID) {
+		return true
+	}
+	noted, _ := store.Get(a.store, store.Meta, editKey(record)) // a failed store takes no writes
+	return noted != nil
+}
+
 // open verifies a signed write, and keeps the permit that comes with a key's first.
 func (a *Account) open(signed api.Prepared) (*posting.Record, error) {
 	record, err := a.Verify(signed)

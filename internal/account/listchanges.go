@@ -54,7 +54,7 @@ func (a *Account) beginListChange(ctx context.Context, as string, public bool) (
 	}
 	change := &api.MuteListChange{ID: rand.Text(), Public: public}
 	if own := a.muteBook().ByOwner[owner]; public {
-		change.Muted, change.Unmuted = own.Muted.inHex(), own.Spared.inHex()
+		change.Muted, change.Unmuted = own.Muted.inHex(), own.Spared.without(own.Delisted).inHex()
 	}
 	if owner == (posting.Key{}) && len(change.Muted) > 0 {
 		made, release, err := a.keyring.holdOrMake(ctx, as)
@@ -104,7 +104,24 @@ func (a *Account) ChangeMuteList(ctx context.Context, id string, search api.Sear
 	if err != nil {
 		return api.MuteListReceipt{}, err
 	}
-	return change.Make(ctx, listWriter{a, change, search})
+	receipt, err := change.Make(ctx, listWriter{a, change, search})
+	if receipt.State == api.Saved && len(change.Unmuted) > 0 {
+		a.noteDelisted(change)
+	}
+	return receipt, err
+}
+
+// noteDelisted keeps a saved change's unmutes out of the later ones.
+func (a *Account) noteDelisted(change *api.MuteListChange) {
+	owner, _ := posting.ParseKey(change.Key) // this peer wrote these keys
+	keys := make(keySet, len(change.Unmuted))
+	for i, hexKey := range change.Unmuted {
+		keys[i], _ = posting.ParseKey(hexKey)
+	}
+	_ = a.changeMutes(func(book *muteBook) error { // the list is saved all the same
+		book.setDelisted(owner, keys)
+		return nil
+	})
 }
 
 type listWriter struct {

@@ -34,6 +34,10 @@ func (s keySet) with(key posting.Key, member bool) keySet {
 	return s
 }
 
+func (s keySet) without(others keySet) keySet { return slices.DeleteFunc(slices.Clone(s), others.has) }
+
+func (s keySet) within(others keySet) keySet { return s.without(s.without(others)) }
+
 func (s keySet) inHex() []string {
 	keys := make([]string, len(s))
 	for i, key := range s {
@@ -48,6 +52,8 @@ type mutes struct {
 	// Follows are the publishers of its lists, and Spared the keys that it has unmuted.
 	Follows keySet `cbor:"2,keyasint,omitempty"`
 	Spared  keySet `cbor:"3,keyasint,omitempty"`
+	// Delisted are those of Spared that a saved change has kept off its list. Another device may list them again.
+	Delisted keySet `cbor:"4,keyasint,omitempty"`
 }
 
 // muteBook holds the mutes of all who use a peer. The zero key owns those of a default identity that is yet to be made.
@@ -88,6 +94,13 @@ func (b *muteBook) setMuted(owner, key posting.Key, muted bool) {
 		idle := func(old posting.Key) bool { return old != key && !b.lists(owner, old) }
 		m.Spared = slices.DeleteFunc(slices.Clone(m.Spared), idle)
 	}
+	m.Delisted = m.Delisted.with(key, false).within(m.Spared)
+	b.ByOwner[owner] = m
+}
+
+func (b *muteBook) setDelisted(owner posting.Key, keys keySet) {
+	m := b.ByOwner[owner]
+	m.Delisted = setOf(m.Delisted, keys).within(m.Spared)
 	b.ByOwner[owner] = m
 }
 
@@ -102,9 +115,10 @@ func (b *muteBook) handOn(from, owner posting.Key) {
 	early, own := b.ByOwner[from], b.ByOwner[owner]
 	delete(b.ByOwner, from)
 	b.ByOwner[owner] = mutes{
-		Muted:   setOf(early.Muted, own.Muted),
-		Follows: setOf(early.Follows, own.Follows),
-		Spared:  setOf(early.Spared, own.Spared),
+		Muted:    setOf(early.Muted, own.Muted),
+		Follows:  setOf(early.Follows, own.Follows),
+		Spared:   setOf(early.Spared, own.Spared),
+		Delisted: own.Delisted.without(early.Spared),
 	}
 }
 

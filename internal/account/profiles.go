@@ -138,7 +138,7 @@ func (a *Account) submitProfile(
 	return a.updateProfile(ctx, profile.Author, publish.Origin{}, func(known versions) (publish.Update, error) {
 		update := publish.Update{Profile: profile, Builds: base != nil}
 		// The note tells a repeat of a write that has since been replaced from one that came too late.
-		note := append([]byte(metakey.EditPrefix), profile.Sum[:]...)
+		note := editKey(profile)
 		update.Alongside = func(w store.Writer) error { return w.Put(store.Meta, note, []byte{1}) }
 		noted, err := store.Get(a.store, store.Meta, note)
 		newest := known.newest()
@@ -151,4 +151,8 @@ func (a *Account) submitProfile(
 		}
 		return update, err
 	})
+}
+
+func editKey(profile *posting.Record) []byte {
+	return append([]byte(metakey.EditPrefix), profile.Sum[:]...)
 }

@@ -41,7 +41,8 @@ const (
 	ForNetwork Wait = "network" // too few replicas have answered
 	ForRate    Wait = "rate"    // the identity's allowance is used up until the next period
 	ForPost    Wait = "post"    // a delete's post has yet to reach the network from another device
-	// ForConfirmation is a write that only its member can decide on, by Confirm or Cancel. Its Held says why.
+	// ForConfirmation is a write that only its member can decide on, by Confirm or Cancel. Its Held says why,
+	// unless it is a post that names a held one whose id may yet change.
 	ForConfirmation Wait = "confirmation"
 	// ForLeaving is a purge that has ended, and keeps its identity from writing until that is removed.
 	ForLeaving Wait = "leaving"

@@ -2,13 +2,17 @@ package gateway
 
 import (
 	"context"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/text"
 )
 
@@ -23,19 +27,32 @@ const (
 
 // backlog is one caller's share of the outbox.
 type backlog struct {
-	// turn is held from the count until the write is in the outbox. It guards keys.
+	// turn is held during a count, and guards what follows.
 	turn *semaphore.Weighted
 	// keys are those by which the caller may have pending writes.
 	keys map[string]bool
+	// unanswered are the admitted writes that may not be in the outbox yet.
+	unanswered map[*write]bool
+}
+
+type write struct {
+	*posting.Record
+	requestID string
+}
+
+func (w *write) deletes() bool { return w.Kind == posting.Tombstone }
+
+func (w *write) repeats(other *write) bool {
+	return w.Sum == other.Sum || w.requestID != "" && w.requestID == other.requestID && w.Author == other.Author
 }
 
 // backlogs keeps each caller's pending work small, so that the others' writes do not queue behind it.
 type backlogs struct {
-	peer     api.Peer
+	peer     Peer
 	byCaller *lru.Cache[caller, *backlog]
 }
 
-func newBacklogs(peer api.Peer) backlogs {
+func newBacklogs(peer Peer) backlogs {
 	byCaller, _ := lru.New[caller, *backlog](maxCallers) // fails only for a size below 1
 	return backlogs{peer, byCaller}
 }
@@ -50,37 +67,59 @@ func withCaller(proxies Proxies, next http.Handler) http.Handler {
 
 // admit lets the caller make one write, after which done is called. Deletes have a share of their own,
 // so that a caller can always take back the posts that fill theirs.
-func (b backlogs) admit(ctx context.Context, key string, deletes bool) (done func(), err error) {
+// A repeat is never refused, since its caller would conclude that the write is not made.
+func (b backlogs) admit(ctx context.Context, record *posting.Record, requestID string) (done func(), err error) {
+	w := &write{Record: record}
+	if record.Kind == posting.Post { // no other write heeds it
+		w.requestID = requestID
+	}
 	who, _ := ctx.Value(callerKey{}).(caller)
-	own := &backlog{turn: semaphore.NewWeighted(1)}
+	own := &backlog{turn: semaphore.NewWeighted(1), unanswered: map[*write]bool{}}
 	if known, ok, _ := b.byCaller.PeekOrAdd(who, own); ok {
 		own = known
 	}
 	if err := own.turn.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
+	defer own.turn.Release(1)
 	pending, err := b.peer.Pending(ctx)
-	if err == nil && own.recount(pending, deletes) >= maxPendingTerms {
-		err = tooMany("unsaved writes", backlogRetryIn)
-	}
 	if err != nil {
-		own.turn.Release(1)
 		return nil, err
 	}
-	own.keys[key] = true
-	return func() { own.turn.Release(1) }, nil
+	full := own.recount(pending, w.deletes()) >= maxPendingTerms
+	if full && !own.isAnswering(w) && !b.peer.HasTaken(record, w.requestID) {
+		return nil, tooMany("unsaved writes", backlogRetryIn)
+	}
+	own.unanswered[w], own.keys[w.Author.String()] = true, true
+	return func() {
+		_ = own.turn.Acquire(context.WithoutCancel(ctx), 1) // which cannot fail
+		defer own.turn.Release(1)
+		delete(own.unanswered, w)
+	}, nil
 }
 
-// recount forgets the keys that have nothing pending, and returns the terms of the others' deletes, or of the rest.
+func (b *backlog) isAnswering(w *write) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(b.unanswered)), w.repeats)
+}
+
+// recount forgets the keys that have nothing pending, and returns the terms of the caller's deletes, or of the rest.
 func (b *backlog) recount(pending []api.PendingWrite, deletes bool) (terms int) {
-	writing := map[string]bool{}
-	for _, write := range pending {
-		if !b.keys[write.Key] {
-			continue
+	writing, counted := map[string]bool{}, map[string]bool{}
+	count := func(id string, isDelete bool, words string, labels []string) {
+		if isDelete == deletes && !counted[id] {
+			counted[id] = true
+			terms += max(leastTerms, len(text.Terms(words))+len(labels))
 		}
-		if writing[write.Key] = true; deletes == (write.Kind == api.DeleteWrite) {
-			terms += max(leastTerms, len(text.Terms(write.Text))+len(write.Labels))
+	}
+	for _, w := range pending {
+		if b.keys[w.Key] {
+			writing[w.Key] = true
+			count(w.ID, w.Kind == api.DeleteWrite, w.Text, w.Labels)
 		}
+	}
+	for w := range b.unanswered {
+		writing[w.Author.String()] = true
+		count(publish.PendingID(w.Record), w.deletes(), w.Text, w.Labels)
 	}
 	b.keys = writing
 	return terms

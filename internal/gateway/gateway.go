@@ -30,6 +30,8 @@ type Peer interface {
 	api.Peer
 	// Verify returns the record of a signed write.
 	Verify(signed api.Prepared) (*posting.Record, error)
+	// HasTaken reports whether such a write, or its request, is known to be pending or made.
+	HasTaken(record *posting.Record, requestID string) bool
 	// ForgetOldReceipts frees disk, and loses no pending write.
 	ForgetOldReceipts() error
 }

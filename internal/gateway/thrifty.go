@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/posting"
 )
 
 const (
@@ -68,7 +67,7 @@ func (t thrifty) Submit(ctx context.Context, signed api.Prepared) (api.Outcome, 
 	if err != nil {
 		return api.Outcome{}, err
 	}
-	done, err := t.backlogs.admit(ctx, record.Author.String(), record.Kind == posting.Tombstone)
+	done, err := t.backlogs.admit(ctx, record, signed.RequestID)
 	if err != nil {
 		return api.Outcome{}, err
 	}

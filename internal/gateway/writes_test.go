@@ -6,8 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
@@ -99,5 +103,78 @@ func TestKnownBugAFullGatewayKeepsEveryRequestID(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+// recorder keeps what an app has signed, and sends nothing.
+type recorder struct {
+	api.Peer
+	signed []api.Prepared
+}
+
+func (r *recorder) Submit(_ context.Context, signed api.Prepared) (api.Outcome, error) {
+	r.signed = append(r.signed, signed)
+	return api.Outcome{Post: &api.Receipt{}, Profile: &api.ProfileReceipt{}}, nil
+}
+
+func recordingApp(peer api.Peer) (api.Peer, *recorder) {
+	r := &recorder{Peer: peer}
+	return world.Must(api.WithSigner(r, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))), r
+}
+
+func TestACallersWritesAreAnsweredSideBySideAndKeepToItsShare(t *testing.T) {
+	world.InWorld(t, 5, 100, func(t *testing.T, w *world.World) {
+		const share = maxPendingTerms / leastTerms
+		peer := w.Phone()
+		gateway := newThrifty(peer.Node, newCallers(nil))
+		app, writes := recordingApp(gateway)
+		for range share + 5 {
+			world.Must(app.Publish(w.Ctx, api.Draft{Text: "tide"}))
+		}
+		world.Offline(peer, true)
+		var taken atomic.Int64
+		var requests sync.WaitGroup
+		for _, signed := range writes.signed {
+			requests.Go(func() {
+				began := time.Now()
+				if _, err := gateway.Submit(w.Ctx, signed); err == nil {
+					taken.Add(1)
+				}
+				if took := time.Since(began); took > 2*time.Second {
+					t.Errorf("a reply took %v", took)
+				}
+			})
+			time.Sleep(50 * time.Millisecond) // so that some are both in the outbox and unanswered
+		}
+		if requests.Wait(); taken.Load() != share {
+			t.Errorf("%d writes were taken, want %d", taken.Load(), share)
+		}
+	})
+}
+
+func TestACallerWithAFullShareMayRepeatItsWrites(t *testing.T) {
+	world.InWorld(t, 5, 100, func(t *testing.T, w *world.World) {
+		peer := w.Phone()
+		gateway := newThrifty(peer.Node, newCallers(nil))
+		app, writes := recordingApp(gateway)
+		submitAll := func() {
+			for i, signed := range writes.signed {
+				if _, err := gateway.Submit(w.Ctx, signed); err != nil {
+					t.Fatalf("write %d: %v", i, err)
+				}
+			}
+		}
+		saved := api.Draft{Text: "ferry", RequestID: "one"}
+		world.Must(app.Publish(w.Ctx, saved))
+		world.Must(app.SetProfile(w.Ctx, api.ProfileDraft{Username: "heron"}))
+		submitAll()
+		world.Offline(peer, true)
+		for range maxPendingTerms / leastTerms {
+			world.Must(app.Publish(w.Ctx, api.Draft{Text: "tide"}))
+		}
+		slices.Reverse(writes.signed)
+		world.Must(app.Publish(w.Ctx, saved)) // with other bytes
+		submitAll()
+		submitAll()
 	})
 }

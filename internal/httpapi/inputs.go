@@ -122,10 +122,11 @@ func checkSet(name string, value any) (err error) {
 	case nil:
 		return api.Errorf(api.ErrInvalid, "%.40q cannot be null: give it a value, or leave it out", name)
 	case string:
+		field := strings.ToLower(strings.ToUpper(name)) // the decoder also takes ſ for s
 		if value == "" {
-			return emptyFields[strings.ToLower(name)]
+			return emptyFields[field]
 		}
-		if at, err := time.Parse(time.RFC3339, value); err == nil && at.IsZero() && timeFields[strings.ToLower(name)] {
+		if at, err := time.Parse(time.RFC3339, value); err == nil && at.IsZero() && timeFields[field] {
 			return api.Errorf(api.ErrInvalid, "%s is a time that was never set: give a real one, or leave it out", name)
 		}
 	case []any:

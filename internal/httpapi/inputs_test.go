@@ -35,6 +35,8 @@ func TestARouteRefusesWhatItDoesNotTake(t *testing.T) {
 		{"POST /v1/posts", `{"text":"hello","as":""}`},
 		{"PUT /v1/profile", `{"username":"ana","as":""}`},
 		{"POST /v1/posts", `{"text":"hello","AS":""}`},
+		{"POST /v1/posts", `{"text":"hello","aſ":""}`},
+		{"POST /v1/identities", `{"name":"work","ſecret":""}`},
 		{"POST /v1/identities", `{"name":"work","secret":""}`},
 
 		{"POST /v1/purges", `{"all":true,"as":null}`},

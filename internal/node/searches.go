@@ -12,7 +12,6 @@ import (
 
 // Search returns a page of the posts that match a query, newest first.
 func (n *Node) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
-	request.Query = n.publisher.WithCurrentIDs(request.Query)
 	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Post], error) {
 		if request.Suggest {
 			return n.reader.Suggest(ctx, request, n.me(request))
@@ -30,7 +29,6 @@ func (n *Node) Trending(ctx context.Context, request api.Request) (api.Answer[ap
 
 // Watch yields the newest matches, oldest first, and then what happens to those and to newer ones, until ctx ends.
 func (n *Node) Watch(ctx context.Context, request api.Request) iter.Seq2[api.Event, error] {
-	request.Query = n.publisher.WithCurrentIDs(request.Query)
 	return n.reader.Watch(ctx, request, n.me(request))
 }
 
@@ -40,7 +38,11 @@ func (n *Node) Follow(ctx context.Context, query string) iter.Seq2[api.Post, err
 }
 
 func (n *Node) me(request api.Request) search.Me {
-	return search.Me{Key: func() (posting.Key, error) { return n.Viewer(request.As) }, Hides: n.Hides(request)}
+	return search.Me{
+		Key:   func() (posting.Key, error) { return n.Viewer(request.As) },
+		Hides: n.Hides(request),
+		Alias: n.publisher.CurrentLabel,
+	}
 }
 
 // People returns a page of the profiles that a name, or the start of one, finds.

@@ -24,11 +24,16 @@ type caution struct {
 	// Overtaken is the version that holds a profile, and Follows the one above which the member wants it.
 	Overtaken uint64 `cbor:"6,keyasint,omitzero"`
 	Follows   uint64 `cbor:"7,keyasint,omitzero"`
+	// Settled are the fields in which a profile has no more say, since a later one of this device has gone out.
+	Settled Fields `cbor:"12,keyasint,omitzero"`
 }
+
+func (c caution) isReplaced() bool { return c.Settled == allFields }
 
 // hold is empty for a write that may go on.
 func (c caution) hold() api.Hold {
 	switch {
+	case c.isReplaced():
 	case c.Met.Number() > 0:
 		return api.ByPurge
 	case c.Copied || c.Met.IsCutoff(): // a post that was signed anew elsewhere shows that this folder is a copy
@@ -53,7 +58,7 @@ func (c caution) met(cutoff posting.ID, cameFirst bool) caution {
 func (c caution) confirmed(heard uint64, flagged bool) caution {
 	return caution{
 		Heard: max(c.Heard, heard, c.Met.Number()), Overruled: cmp.Or(c.Met, c.Overruled), Insists: c.Insists || flagged,
-		Follows: max(c.Follows, c.Overtaken),
+		Follows: max(c.Follows, c.Overtaken), Settled: c.Settled,
 	}
 }
 

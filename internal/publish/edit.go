@@ -21,6 +21,8 @@ const (
 	displayName
 	bio
 	payload
+
+	allFields = username | displayName | bio | payload
 )
 
 // ErrNoUsername refuses an edit of a profile that does not exist.
@@ -100,20 +102,28 @@ func (p *Publisher) Profile(ctx context.Context, u Update, origin Origin, decide
 	if state == api.Saved && j.cutOff { // it was kept before the removal was known
 		return api.ProfileReceipt{}, ErrNoUsername
 	}
-	return api.ProfileReceipt{Key: u.Profile.Author.String(), Version: u.Profile.Version, State: state}, nil
+	receipt := api.ProfileReceipt{Key: u.Profile.Author.String(), Version: u.Profile.Version, State: state}
+	if state == api.Saved && u.ByClock {
+		receipt.Version = j.savedVersion()
+	}
+	return receipt, nil
 }
 
 // pendingProfile is a version in the outbox.
 type pendingProfile struct {
 	task
 	profile *posting.Record
+	key     string
 }
 
+func (j *job) asBegun() pendingProfile { return pendingProfile{j.first, j.record, string(j.key)} }
+
 // pendingProfiles returns an author's, oldest first. One that is held may have been cancelled, so nothing builds on it.
+// Nor does anything on one that is replaced.
 func (p *Publisher) pendingProfiles(author posting.Key) (pending []pendingProfile, err error) {
-	err = p.ownTasks((*posting.ID)(&author), func(_ []byte, t task, record *posting.Record) bool {
-		if t.Caution.hold() == "" {
-			pending = append(pending, pendingProfile{t, record})
+	err = p.ownTasks((*posting.ID)(&author), func(key []byte, t task, record *posting.Record) bool {
+		if t.Caution.hold() == "" && !t.Caution.isReplaced() {
+			pending = append(pending, pendingProfile{t, record, string(key)})
 		}
 		return true
 	})
@@ -150,7 +160,9 @@ func (j *job) readyProfile() error {
 	if later := j.laterJob(); later != nil {
 		return j.leaveTo(later)
 	}
-	j.Caution = *j.caution.Load()
+	if j.Caution = *j.caution.Load(); j.Caution.isReplaced() {
+		return errNeedless
+	}
 	version, base := j.versionOf(&j.task, profile), &posting.Record{}
 	if j.Keeps != 0 || j.isOfDoubtfulAge() {
 		newest, err := j.newestProfile(profile.Author, current)
@@ -183,7 +195,7 @@ func (j *job) readyProfile() error {
 func (j *job) leaveTo(later *job) error {
 	select {
 	case <-later.done:
-		if later.saved && !later.cutOff && j.passedOver(later.subject)&later.first.Keeps == 0 {
+		if later.saved && !later.cutOff && j.caution.Load().isReplaced() {
 			return errNeedless
 		}
 	case <-j.cautionChanged:
@@ -241,8 +253,9 @@ func (j *job) withEarlierEdits(newest, edit *posting.Record) (*posting.Record, e
 	pending, err := j.pendingProfiles(edit.Author)
 	base := newest
 	for _, one := range pending {
-		earlier := byAge(one, pendingProfile{j.task, edit}) < 0
-		if version := one.profile.Version; err == nil && earlier && j.versionOf(&one.task, one.profile) > newest.Version {
+		earlier := byAge(one, pendingProfile{task: j.task, profile: edit}) < 0
+		follows := len(j.takenIn) > 0 || j.versionOf(&one.task, one.profile) > newest.Version
+		if version := one.profile.Version; err == nil && earlier && follows {
 			base, err = j.applied(one.profile, one.Keeps, base, version)
 			j.takenIn = append(j.takenIn, version)
 		}
@@ -323,31 +336,4 @@ func (p *Publisher) foreseen(profile *posting.Record, keeps Fields) api.ProfileD
 		return draftOf(profile)
 	}
 	return merge(draftOf(profile), keeps, draft) // it is held
-}
-
-// takeSendingTurn keeps the cancel of one version apart from the sending of an edit that has taken it in.
-func (p *Publisher) takeSendingTurn(ctx context.Context, author posting.Key) (done func(), err error) {
-	return p.TakeTurn(ctx, "sending "+author.String())
-}
-
-// saveSent is save for a record that is about to go out. It fails if an edit has taken in one that has been cancelled since.
-func (j *job) saveSent() error {
-	if len(j.takenIn) == 0 {
-		return j.save()
-	}
-	done, err := j.takeSendingTurn(j.ctx, j.record.Author)
-	if err != nil {
-		return err
-	}
-	defer done()
-	pending, err := j.pendingProfiles(j.record.Author)
-	for _, version := range j.takenIn {
-		if !slices.ContainsFunc(pending, func(one pendingProfile) bool { return one.profile.Version == version }) {
-			return cmp.Or(err, errAgain)
-		}
-	}
-	if err = j.save(); err == nil {
-		j.takenIn = nil
-	}
-	return err
 }

@@ -46,12 +46,15 @@ func (j *job) unlessDropped(f func() error) error {
 }
 
 // save records the job's progress. Only its own goroutine calls it, and must before it sends the record.
-func (j *job) save() error {
+func (j *job) save() error { return j.saveWith(nil) }
+
+// saveWith has also, if set, written in the same update.
+func (j *job) saveWith(also func(store.Writer) error) error {
 	return j.unlessDropped(func() error {
 		if j.latest = j.task; !j.inOutbox.Load() && !j.Sent {
 			return nil
 		}
-		return j.write()
+		return j.write(also)
 	})
 }
 
@@ -64,7 +67,7 @@ func (j *job) keep() error {
 		if j.finished { // without ever needing the outbox
 			return nil
 		}
-		return j.write()
+		return j.write(nil)
 	})
 }
 
@@ -107,11 +110,14 @@ func (j *job) drop(reason error) {
 }
 
 // write drops an undecided write that the disk will not take.
-func (j *job) write() error {
+func (j *job) write(also func(store.Writer) error) error {
 	j.latest.Caution = *j.caution.Load()
 	err := j.update(func(w store.Writer) error {
-		if j.alongside != nil {
-			if err := j.alongside(w); err != nil {
+		for _, part := range []func(store.Writer) error{j.alongside, also} {
+			if part == nil {
+				continue
+			}
+			if err := part(w); err != nil {
 				return err
 			}
 		}

@@ -26,6 +26,11 @@ func pendingID(key []byte, t task, record *posting.Record) string {
 	return record.ID.String()
 }
 
+// PendingID returns the id under which a submitted record is listed while it is pending.
+func PendingID(record *posting.Record) string {
+	return pendingID(taskKey(record.ID, record.Sum), task{}, record)
+}
+
 // ownTasksIn is tasksOf without the duties.
 func ownTasksIn(tx store.Reader, id *posting.ID, f func(key []byte, t task, r *posting.Record) bool) {
 	someTasksOf(tx, id, func(key []byte) bool { return !isDuty(key) }, f)
@@ -56,7 +61,11 @@ func (p *Publisher) Pending() ([]api.PendingWrite, error) {
 		writes, records, keeps = append(writes, write), append(records, record), append(keeps, t.Keeps)
 		return true
 	})
+	anyHeld := slices.ContainsFunc(writes, func(w api.PendingWrite) bool { return w.Waiting == api.ForConfirmation })
 	for i, record := range records {
+		if anyHeld && writes[i].Held == "" && p.awaitsHeldPost(record) {
+			writes[i].Waiting = api.ForConfirmation
+		}
 		switch {
 		case record.Kind == posting.Post && !writes[i].Cancellable:
 			_, writes[i].Cancellable = p.secretOf(record.Author)

@@ -70,3 +70,14 @@ func (p *Publisher) postOnce(ctx context.Context, post *posting.Record, origin O
 	}
 	return p.post(ctx, post, origin, func(w store.Writer) error { return w.Put(store.Meta, r.key, append(post.ID[:], r.content...)) })
 }
+
+// HasTaken reports whether a record is under way, is in the outbox or has a receipt, or its request has made a post.
+func (p *Publisher) HasTaken(record *posting.Record, requestID string) bool {
+	key := taskKey(record.ID, record.Sum)
+	p.mu.Lock()
+	pending := p.jobAt(key) != nil // first, since a job leaves its receipt before it ends
+	p.mu.Unlock()
+	_, repeats, _ := p.Requested(record, Origin{RequestID: requestID}) // a conflict is for the write to report
+	receipt, _ := p.kept(record.ID)
+	return pending || repeats || receipt.State == api.Deleted || receipt.State == api.Saved && record.Kind == posting.Post
+}

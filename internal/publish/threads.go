@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
@@ -11,8 +10,6 @@ import (
 // No other peer knows the first id of a post that was signed anew. So a post whose labels name a pending one
 // waits until that has its last id, and is then signed anew itself if need be.
 
-var postLabel = regexp.MustCompile(`(?i:reply|root|quote):[\w-]+`)
-
 // namedBy returns the post that a label names, if it names one.
 func namedBy(label string) (name string, id posting.ID, ok bool) {
 	name, value, _ := strings.Cut(label, ":")
@@ -20,22 +17,17 @@ func namedBy(label string) (name string, id posting.ID, ok bool) {
 	return name, id, err == nil
 }
 
-// WithCurrentIDs returns a query or a label that names each post by the id that it has now.
-func (p *Publisher) WithCurrentIDs(s string) string {
-	if !strings.Contains(s, ":") {
-		return s
+// CurrentLabel returns a label that names its post, if any, by the id that it has now.
+func (p *Publisher) CurrentLabel(label string) string {
+	if name, id, ok := namedBy(label); ok {
+		return name + ":" + p.Current(id).String()
 	}
-	return postLabel.ReplaceAllStringFunc(s, func(label string) string {
-		if name, id, ok := namedBy(label); ok {
-			return name + ":" + p.Current(id).String()
-		}
-		return label
-	})
+	return label
 }
 
 func (p *Publisher) currentLabels(post *posting.Record) (labels []string) {
 	for _, label := range post.Labels {
-		if label = p.WithCurrentIDs(label); !slices.Contains(labels, label) {
+		if label = p.CurrentLabel(label); !slices.Contains(labels, label) {
 			labels = append(labels, label)
 		}
 	}
@@ -43,14 +35,23 @@ func (p *Publisher) currentLabels(post *posting.Record) (labels []string) {
 }
 
 func (p *Publisher) isMislabelled(t *task, post *posting.Record) bool {
-	isStale := func(label string) bool { return p.WithCurrentIDs(label) != label }
+	isStale := func(label string) bool { return p.CurrentLabel(label) != label }
 	return slices.ContainsFunc(post.Labels, isStale) && p.canSignAnew(t, post)
 }
 
 // namesUnsettledPost reports whether a post names one that is yet to be signed anew, also by way of others.
-func (p *Publisher) namesUnsettledPost(post *posting.Record) (unsettled bool) {
+func (p *Publisher) namesUnsettledPost(post *posting.Record) bool {
+	return p.awaitsNamed(post, func(caution) bool { return true })
+}
+
+// awaitsHeldPost reports whether such a post waits for its member.
+func (p *Publisher) awaitsHeldPost(post *posting.Record) bool {
+	return p.awaitsNamed(post, func(c caution) bool { return c.hold() != "" })
+}
+
+func (p *Publisher) awaitsNamed(post *posting.Record, counts func(caution) bool) (awaits bool) {
 	labels := slices.Clone(post.Labels)
-	for i := 0; i < len(labels) && !unsettled; i++ {
+	for i := 0; i < len(labels) && !awaits; i++ {
 		_, id, ok := namedBy(labels[i])
 		if !ok || slices.Contains(labels[:i], labels[i]) {
 			continue
@@ -63,9 +64,9 @@ func (p *Publisher) namesUnsettledPost(post *posting.Record) (unsettled bool) {
 		})
 		if named != nil && p.canSignAnew(&t, named) {
 			_, misdated := p.rightDate(&t, named)
-			unsettled = misdated || t.Doubt != nil && !p.Clock.Confirmed() || p.isMislabelled(&t, named)
-			labels = append(labels, named.Labels...)
+			unsettled := misdated || t.Doubt != nil && !p.Clock.Confirmed() || p.isMislabelled(&t, named)
+			awaits, labels = unsettled && counts(t.Caution), append(labels, named.Labels...)
 		}
 	}
-	return unsettled
+	return awaits
 }

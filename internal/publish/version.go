@@ -41,6 +41,16 @@ func (p *Publisher) versionOf(t *task, profile *posting.Record) uint64 {
 	return max(version, t.Caution.Follows+1)
 }
 
+// savedVersion returns the version with which an ended job's profile went out.
+// If another went in its place, it is at most that one's.
+func (j *job) savedVersion() uint64 {
+	own := j.subject
+	if j.Rank == 0 { // the course has moved on
+		own = j.record
+	}
+	return min(own.Version, cmp.Or(j.Seen(own.Author), own).Version)
+}
+
 // isOfDoubtfulAge reports whether the job's profile may be newer than its version says, and so than another device's.
 func (j *job) isOfDoubtfulAge() bool {
 	earliest, latest, _ := j.madeBetween(&j.task)
@@ -62,7 +72,7 @@ func (j *job) passedOver(later *posting.Record) Fields {
 		return 0
 	}
 	base, _ := posting.Parse(j.Base) // nil if there was none
-	return differing(j.subject, later) &^ differing(Newest(base), later) &^ j.Keeps
+	return differing(j.subject, later) &^ differing(Newest(base), later) &^ j.Keeps &^ j.caution.Load().Settled
 }
 
 // placeLast puts the task of a profile that has just been signed here after those that are pending.
@@ -90,7 +100,7 @@ func (j *job) laterJob() *job {
 		if other.record.Kind != posting.Profile || other.isHeld() {
 			continue
 		}
-		if byAge(pendingProfile{other.first, other.record}, pendingProfile{latest.first, latest.record}) > 0 {
+		if byAge(other.asBegun(), latest.asBegun()) > 0 {
 			latest = other
 		}
 	}

@@ -35,7 +35,7 @@ func (r *Reader) planFor(ctx context.Context, w *watch, search text.Search, me M
 }
 
 func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield func(api.Event, error) bool) error {
-	search, err := parseSearch(request.Query)
+	search, err := parseSearch(request.Query, me)
 	if err != nil {
 		return err
 	}

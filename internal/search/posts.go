@@ -48,7 +48,7 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 	if err != nil {
 		return answer, err
 	}
-	search, err := parseSearch(request.Query)
+	search, err := parseSearch(request.Query, me)
 	if err != nil {
 		return answer, err
 	}

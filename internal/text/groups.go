@@ -47,6 +47,7 @@ func (a choice) or(b choice) choice {
 // The authors that a run names outside its groups are one list, since no post has two.
 type grouper struct {
 	pieces []piece
+	alias  func(label string) string
 	// tooMany says that some part had more than MaxAlternatives, and so has lost some.
 	tooMany bool
 	// blankSide says that an OR has a side that says nothing.
@@ -154,10 +155,21 @@ func (g *grouper) one(negated bool) choice {
 		return c
 	case p.isBlank():
 		return nil
-	case negated:
-		return choice{{clauses: []string{"-" + p.typed}}}
-	case name == "from":
+	case name == "from" && !negated:
 		return choice{{authors: [][]string{{author}}}}
 	}
-	return choice{{clauses: []string{p.typed}}}
+	return g.clause(p.typed, negated)
+}
+
+// clause has a post match by a label or by its alias, and so excludes both.
+func (g *grouper) clause(typed string, negated bool) choice {
+	only := func(body string) choice {
+		return choice{{clauses: []string{clause{body: body, negated: negated}.String()}}}
+	}
+	if label, ok := asLabel(typed); ok && g.alias != nil {
+		if alias := g.alias(label); alias != label {
+			return g.join(only(typed), only(alias), !negated)
+		}
+	}
+	return only(typed)
 }

@@ -10,6 +10,7 @@ import { editButton } from "./profile.js";
 
 const kinds = { post: "Post", delete: "Delete", profile: "Profile", purge: "Deletes" };
 const waits = {
+  confirmation: "waits for a held post that it names",
   network: "waits for the network",
   rate: "waits for its turn under the posting rate",
   post: "waits for the post to arrive from another device",

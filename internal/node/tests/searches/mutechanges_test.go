@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -180,5 +181,43 @@ func TestAChangeThatWaitsForTheRateKeepsToItsKeys(t *testing.T) {
 		if got := publicMutes(w, phone); err != nil || len(got) != 40 {
 			t.Errorf("after a later mute %d keys are public: %v", len(got), err)
 		}
+	})
+}
+
+// relistAfterUnmute has the phone list a key whose unmute the laptop has published, and the laptop publish again.
+func relistAfterUnmute(w *World, phone, laptop api.Peer) (listed int) {
+	Must(0, laptop.SetMuted(w.Ctx, pest(1), false))
+	for i, device := range []api.Peer{laptop, phone, laptop} {
+		Must(0, device.SetMuted(w.Ctx, pest(i), true))
+		listed = Must(device.PublishMutes(w.Ctx, "", true)).Listed
+		time.Sleep(Due)
+	}
+	return listed
+}
+
+func TestAnUnmuteIsPublishedOnce(t *testing.T) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		if listed := relistAfterUnmute(w, phone, laptop); listed != 3 {
+			t.Errorf("%d keys are listed, want 3", listed)
+		}
+		Must(0, laptop.SetMuted(w.Ctx, pest(1), false))
+		if listed := Must(laptop.PublishMutes(w.Ctx, "", true)).Listed; listed != 2 {
+			t.Errorf("after a new unmute %d keys are listed, want 2", listed)
+		}
+	})
+}
+
+// An app carries its change out itself, so its peer does not learn that it was saved.
+func TestKnownBugAnAppsOldUnmuteTakesAKeyOffItsListAgain(t *testing.T) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		listed := relistAfterUnmute(w, App(w.Peers[0]), App(w.Peers[1]))
+		knownbug.Always(t, func() error {
+			if listed != 3 {
+				return errors.New("the key that the other device listed is gone")
+			}
+			return nil
+		})
 	})
 }

@@ -3,12 +3,15 @@ package writes_test
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/store"
 )
 
 // withProfile runs a test with two devices of one identity, whose username is heron.
@@ -180,5 +183,110 @@ func TestKnownBugAChangeByASlowClockThatIsPutRightLosesToAnEarlierOne(t *testing
 			}
 			return nil
 		})
+	})
+}
+
+// undoneBios are changes that each end with no bio, and with the display name Grey.
+var undoneBios = map[string][]api.ProfileChange{
+	"cleared":  {{Bio: new("")}, {DisplayName: new("Grey")}},
+	"replaced": {api.ProfileDraft{Username: "heron"}.Change(), {DisplayName: new("Grey")}},
+	"removed":  {{Remove: true}, {Username: new("heron"), DisplayName: new("Grey")}},
+}
+
+// setAndUndoBio leaves the phone offline, with the right time. The undoing is by a clock that is ahead.
+func setAndUndoBio(w *World, phone *Peer, ahead time.Duration, undoing []api.ProfileChange) {
+	Offline(phone, true)
+	Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("")}))
+	w.RestartOffline(phone, 0)
+	time.Sleep(Due)
+	Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("regret")}))
+	w.RestartOffline(phone, ahead)
+	for _, change := range undoing {
+		Must(phone.ChangeProfile(w.Ctx, change))
+	}
+	w.RestartOffline(phone, 0)
+}
+
+func TestAnEditThatItsDeviceUndidIsNeitherMadeNorHeld(t *testing.T) {
+	for name, undoing := range undoneBios {
+		for _, ahead := range []time.Duration{0, -time.Hour, time.Hour} {
+			t.Run(name+ahead.String(), func(t *testing.T) {
+				InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+					phone := w.Phone()
+					key := Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "heron"})).Key
+					setAndUndoBio(w, phone, ahead, undoing)
+					Offline(phone, false)
+					w.ExpectHeld(phone)
+					w.ExpectProfile(key, "heron/Grey//")
+				})
+			})
+		}
+	}
+}
+
+// crashingStore takes no more updates once one has taken a write out of the outbox.
+type crashingStore struct {
+	store.Store
+	crashed *atomic.Bool
+}
+
+func (s crashingStore) Update(change func(store.Writer) error) error {
+	writes := func(tx store.Reader) (count int) {
+		for range store.Under(tx, store.Outbox, nil) {
+			count++
+		}
+		return count
+	}
+	return s.Store.Update(func(w store.Writer) error {
+		if s.crashed.Load() {
+			return store.ErrFull
+		}
+		before := writes(w)
+		err := change(w)
+		s.crashed.Store(writes(w) < before)
+		return err
+	})
+}
+
+func TestACrashAfterTheLastEditBringsNoEarlierOneBack(t *testing.T) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+		phone := w.Phone()
+		key := Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "heron"})).Key
+		setAndUndoBio(w, phone, -time.Hour, []api.ProfileChange{{Bio: new("wades")}})
+		var crashed atomic.Bool
+		w.RestartWith([]*Peer{phone}, 0, func(cfg *node.Config) { cfg.Store = crashingStore{cfg.Store, &crashed} })
+		Offline(phone, false)
+		w.Eventually("the last edit is saved", crashed.Load)
+		w.Restart(phone)
+		w.ExpectHeld(phone)
+		w.ExpectProfile(key, "heron//wades/")
+	})
+}
+
+func TestAnEditThatItsDeviceUndidIsNotHeldForAnothers(t *testing.T) {
+	withProfile(t, func(w *World, phone, laptop *Peer, key string) {
+		Offline(phone, true)
+		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("regret")}))
+		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("")}))
+		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Username: new("stork")}))
+		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{DisplayName: new("Grey")}))
+		w.RestartOffline(phone, 0)
+		Offline(phone, false)
+		w.ExpectHeld(phone)
+		w.ExpectProfile(key, "stork/Grey//")
+	})
+}
+
+func TestASavedProfileHasTheVersionThatWentOut(t *testing.T) {
+	withProfile(t, func(w *World, phone, _ *Peer, key string) {
+		w.RestartOffline(phone, time.Hour)
+		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{DisplayName: new("Grey")}))
+		Offline(phone, false)
+		w.Restart(phone)
+		receipt := Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("wades")}))
+		shown := Must(phone.Profile(w.Ctx, key)).Results[0]
+		if receipt.State != api.Saved || receipt.Version != shown.Version {
+			w.T.Errorf("the receipt is %+v, and version %d shows", receipt, shown.Version)
+		}
 	})
 }

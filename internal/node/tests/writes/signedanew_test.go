@@ -96,3 +96,40 @@ func TestKnownBugADeleteElsewhereOfAFirstIDWaitsForItsDate(t *testing.T) {
 		})
 	})
 }
+
+func TestAFirstIDFindsTheRepliesThatCarryEitherID(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		w.RestartOffline(phone, 5*time.Second)
+		label := "reply:" + w.Pend(phone, api.Draft{Text: "ferry"}).ID
+		Offline(phone, false)
+		w.Drain(phone)
+		for _, author := range []api.Peer{phone, App(phone)} { // an app's reply cannot be signed anew
+			Must(author.Publish(w.Ctx, api.Draft{Text: "late", Labels: []string{label}}))
+		}
+		Must(phone.Publish(w.Ctx, api.Draft{Text: label}))
+		time.Sleep(Due)
+		for query, want := range map[string]int{label: 2, "late -" + label: 0, "late NOT " + label: 0, `"` + label + `"`: 1} {
+			if found := w.FindAll(phone, query, api.MaxLimit); len(found) != want {
+				t.Errorf("%s finds %d posts, want %d", query, len(found), want)
+			}
+		}
+	})
+}
+
+func TestAReplyToAHeldPostWithAWrongDateSaysWhatItWaitsFor(t *testing.T) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+		phone := w.Phone()
+		w.RestartOffline(phone, 5*time.Second)
+		parent := w.Pend(phone, api.Draft{Text: "ferry"}).ID
+		w.BackUp(phone)()
+		reply := w.Pend(phone, api.Draft{Text: "late", Labels: []string{"reply:" + parent}}).ID
+		Offline(phone, false)
+		time.Sleep(time.Minute)
+		w.ExpectHeld(phone, api.ByCopy, "")
+		Must(phone.Confirm(w.Ctx, parent))
+		w.Drain(phone)
+		time.Sleep(Due)
+		w.ExpectShown("reply:"+Must(phone.Receipt(w.Ctx, parent)).ID, Must(phone.Receipt(w.Ctx, reply)))
+	})
+}

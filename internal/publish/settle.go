@@ -1,0 +1,85 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+// A profile that goes out has the last word on the fields that it sets, itself or by the edits that it took in.
+// The device's earlier ones are told so in the same update, since neither their versions nor their values can show it.
+
+// takeSendingTurn keeps the sending of one version apart from the cancel or the sending of one that it has taken in.
+func (p *Publisher) takeSendingTurn(ctx context.Context, author posting.Key) (done func(), err error) {
+	return p.TakeTurn(ctx, "sending "+author.String())
+}
+
+// saveSent is save for a record that is about to go out. It fails if a profile has been replaced meanwhile,
+// or has taken in one that has been cancelled.
+func (j *job) saveSent() error {
+	if j.record.Kind != posting.Profile || j.latest.Sent {
+		return j.save()
+	}
+	done, err := j.takeSendingTurn(j.ctx, j.record.Author)
+	if err != nil {
+		return err
+	}
+	defer done()
+	pending, err := j.pendingProfiles(j.record.Author)
+	isGone := func(version uint64) bool {
+		return !slices.ContainsFunc(pending, func(one pendingProfile) bool { return one.profile.Version == version })
+	}
+	if err != nil || j.caution.Load().isReplaced() || slices.ContainsFunc(j.takenIn, isGone) {
+		return cmp.Or(err, errAgain)
+	}
+	settled := j.settles(pending)
+	if err := j.saveWith(settled.put); err != nil {
+		return err
+	}
+	for _, earlier := range j.jobsOf(j.record.Author) {
+		if fields, ok := settled[string(earlier.key)]; ok {
+			earlier.noteSettled(fields)
+		}
+	}
+	return nil
+}
+
+// settlement has, by their keys in the outbox, the fields in which profiles have no more say.
+type settlement map[string]Fields
+
+func (j *job) settles(pending []pendingProfile) settlement {
+	settled, kept := settlement{}, j.first.Keeps
+	for _, one := range slices.Backward(pending) {
+		if one.Sent || byAge(one, j.asBegun()) >= 0 {
+			continue
+		}
+		if slices.Contains(j.takenIn, one.profile.Version) {
+			kept &= one.Keeps
+		}
+		settled[one.key] = allFields&^kept | one.Keeps
+	}
+	return settled
+}
+
+func (s settlement) put(w store.Writer) (err error) {
+	for key, fields := range s {
+		if t, _, gone := decodeTask(w.Get(store.Outbox, []byte(key))); gone == nil {
+			t.Caution.Settled |= fields
+			err = cmp.Or(err, t.put(w, []byte(key)))
+		}
+	}
+	return err
+}
+
+// noteSettled tells a job what its task on disk already says.
+func (j *job) noteSettled(fields Fields) {
+	_ = j.unlessDropped(func() error { // then it has no task
+		next := *j.caution.Load()
+		next.Settled |= fields
+		j.caution.Store(&next)
+		return nil
+	})
+}
