@@ -55,6 +55,35 @@ func TestAnExportIsWholeOrSaysThatItIsNot(t *testing.T) {
 	}
 }
 
+// stalledShelf has a first page that is flagged and empty, with a cursor. The cursor "stuck" gives that page again.
+type stalledShelf struct {
+	shelf
+	next string
+}
+
+func (s stalledShelf) Search(ctx context.Context, request Request) (Answer[Post], error) {
+	if request.Cursor == "" || request.Cursor == "stuck" {
+		return Answer[Post]{Partial: true, Next: &s.next}, ctx.Err()
+	}
+	return s.shelf.Search(ctx, request)
+}
+
+func TestAnExportFollowsAnEmptyFlaggedPageOnlyWhileItsCursorMoves(t *testing.T) {
+	whole := shelf{posts: 250, flagged: func(int, int) bool { return false }}
+	for next, want := range map[string]struct {
+		posts int
+		err   error
+	}{"0": {whole.posts, nil}, "stuck": {0, ErrUnavailable}} {
+		synctest.Test(t, func(t *testing.T) {
+			var out strings.Builder
+			posts, err := Export(t.Context(), stalledShelf{whole, next}, "", &out)
+			if posts != want.posts || strings.Count(out.String(), "kept") != posts || !errors.Is(err, want.err) {
+				t.Errorf("with the cursor %q: %d posts: %v", next, posts, err)
+			}
+		})
+	}
+}
+
 func TestAllMatchesAreListedOnALinkThatCarriesOnlyShortPages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		slow := shelf{posts: 250, flagged: func(_, limit int) bool { return limit > 1 }}

@@ -98,7 +98,8 @@ func (s *stage) expect(seconds int, want string) {
 				said, first, last = append(said, fmt.Sprint(n, "-", n)), n, n
 			case e.Kind == api.EventDeleted:
 				said = append(said, fmt.Sprint("deleted ", n))
-			case e.OnlyLate: // nothing is lacking
+			case e.Kind == api.EventSkipped && e.OnlyLate:
+				said = append(said, "let go from "+at(e.Since)+" to "+at(e.Until))
 			case e.Kind == api.EventSkipped:
 				said = append(said, "skipped from "+at(e.Since)+" to "+at(e.Until))
 			default:
@@ -238,7 +239,7 @@ func TestAStreamThatKeepsUpOwnsUpToPostsThatComeTooLate(t *testing.T) {
 	for _, relayed := range []bool{false, true} {
 		s := newStage(t)
 		s.relayed = relayed
-		var ownedUpTo time.Time
+		var ownedUpTo, currentSince time.Time
 		for range 250 {
 			s.post(5, 0, time.Second/5)
 			for _, e := range s.step().events {
@@ -249,7 +250,12 @@ func TestAStreamThatKeepsUpOwnsUpToPostsThatComeTooLate(t *testing.T) {
 					}
 				case e.Kind == api.EventCurrent && e.Since.After(ownedUpTo):
 					t.Fatalf("relayed %t: a post from before %v that is saved now is dropped in silence", relayed, e.Since)
+				case e.Kind == api.EventCurrent:
+					currentSince = e.Since
 				}
+			}
+			if ownedUpTo.Sub(currentSince) > time.Microsecond { // a range excludes its end
+				t.Fatalf("relayed %t: it lets go up to %v, though it is current since %v", relayed, ownedUpTo, currentSince)
 			}
 		}
 		if ownedUpTo.IsZero() {

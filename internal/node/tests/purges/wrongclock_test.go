@@ -1,6 +1,7 @@
 package purges_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"testing"
@@ -58,10 +59,13 @@ func TestAnEditByAFastClockUndoesNoLaterOne(t *testing.T) {
 	for name, c := range map[string]struct {
 		later *api.ProfileChange
 		want  string
+		// confirmed is the profile once two held edits are made. If it is empty, none may be held.
+		confirmed string
 	}{
-		"removed":   {&api.ProfileChange{Remove: true}, ""},
-		"renamed":   {&rewrite, "stork/White/nests/"},
-		"untouched": {nil, "egret/Great/wades/"},
+		"removed":   {&api.ProfileChange{Remove: true}, "", ""},
+		"renamed":   {&api.ProfileChange{Username: new("stork")}, "stork///", "stork/Great/wades/"},
+		"rewritten": {&rewrite, "stork/White/nests/", ""},
+		"untouched": {nil, "egret/Great/wades/", ""},
 	} {
 		for restarts := range 2 {
 			t.Run(fmt.Sprint(name, restarts), func(t *testing.T) {
@@ -81,8 +85,15 @@ func TestAnEditByAFastClockUndoesNoLaterOne(t *testing.T) {
 						w.RestartOffline(phone, time.Hour)
 					}
 					Offline(phone, false)
+					if c.confirmed != "" {
+						held := w.ExpectHeld(phone, api.ByProfile, api.ByProfile)
+						w.ExpectProfile(key, c.want)
+						for _, edit := range held {
+							Must(phone.Confirm(w.Ctx, edit.ID))
+						}
+					}
 					w.Drain(phone)
-					w.ExpectProfile(key, c.want)
+					w.ExpectProfile(key, cmp.Or(c.confirmed, c.want))
 					if version := Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "crane"})).Version; version > uint64(time.Now().UnixMilli()) {
 						w.T.Errorf("the next version is %d ms ahead", version-uint64(time.Now().UnixMilli()))
 					}

@@ -1,6 +1,7 @@
 package writes_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -32,10 +33,12 @@ type madeChange struct {
 	api.ProfileChange
 	// pendingID is empty for one that was saved at once.
 	pendingID string
+	// unseen are the ids of the writes that other devices had pending when it was made.
+	unseen []string
 }
 
-func (m *member) act(step int) {
-	device, value := m.devices[rand.IntN(len(m.devices))], fmt.Sprint("v", step)
+func (m *member) act(value string) {
+	device := m.devices[rand.IntN(len(m.devices))]
 	switch rand.IntN(10) {
 	case 0:
 		Offline(device, true)
@@ -44,7 +47,7 @@ func (m *member) act(step int) {
 	case 3:
 		m.restart(device)
 	case 4:
-		m.change(device, api.ProfileDraft{Username: value}.Change())
+		m.change(device, api.ProfileDraft{Username: cmp.Or(value, "heron")}.Change())
 	case 5:
 		m.change(device, api.ProfileChange{Bio: &value})
 	case 6:
@@ -68,12 +71,12 @@ func (m *member) restart(device *Peer) {
 }
 
 func (m *member) change(device *Peer, change api.ProfileChange) {
-	before := Must(device.Pending(m.Ctx))
+	before, unseen := Must(device.Pending(m.Ctx)), m.pendingBeside(device)
 	_, err := device.ChangeProfile(m.Ctx, change)
 	if errors.Is(err, api.ErrInvalid) || errors.Is(err, api.ErrUnavailable) { // an edit found no profile
 		return
 	}
-	made := madeChange{ProfileChange: Must(change, err)}
+	made := madeChange{ProfileChange: Must(change, err), unseen: unseen}
 	for _, write := range Must(device.Pending(m.Ctx)) {
 		isOld := slices.ContainsFunc(before, func(old api.PendingWrite) bool { return old.ID == write.ID })
 		if write.Kind == api.ProfileWrite && !isOld {
@@ -81,6 +84,17 @@ func (m *member) change(device *Peer, change api.ProfileChange) {
 		}
 	}
 	m.changes = append(m.changes, made)
+}
+
+func (m *member) pendingBeside(device *Peer) (ids []string) {
+	for _, other := range m.devices {
+		for _, write := range Must(other.Pending(m.Ctx)) {
+			if other != device {
+				ids = append(ids, write.ID)
+			}
+		}
+	}
+	return ids
 }
 
 // post replies to the device's last post, by the id of its first receipt.
@@ -137,17 +151,30 @@ func (m *member) expectLastChange() {
 		m.ExpectProfile(m.key, *last.Username+"///")
 	default:
 		for _, shown := range Must(m.Peers[1].Profile(m.Ctx, m.key)).Results {
-			if shown.Bio != *last.Bio && !m.mayHaveLookedRemoved() {
-				m.T.Fatalf("the bio is %q, want %q", shown.Bio, *last.Bio)
+			if want := possibleBios(m.changes); !slices.Contains(want, shown.Bio) {
+				m.T.Fatalf("the bio is %q, want one of %q", shown.Bio, want)
 			}
 		}
 	}
 }
 
-// mayHaveLookedRemoved reports whether each profile since the last removal was pending. An edit is dropped meanwhile.
-func (m *member) mayHaveLookedRemoved() (removed bool) {
-	for _, change := range m.changes {
-		removed = change.Remove || removed && (change.Username == nil || change.pendingID != "")
+// possibleBios returns that of the last change. If that may have been dropped, it adds those that the others give.
+func possibleBios(changes []madeChange) (bios []string) {
+	for i, change := range slices.Backward(changes) {
+		if change.Remove {
+			break
+		}
+		if bios = append(bios, *change.Bio); change.Username != nil || !change.mayHaveMetRemoval(changes[:i]) {
+			break
+		}
+	}
+	return bios
+}
+
+// mayHaveMetRemoval reports whether each profile since a removal was pending on another device when an edit was made.
+func (c madeChange) mayHaveMetRemoval(earlier []madeChange) (removed bool) {
+	for _, change := range earlier {
+		removed = change.Remove || removed && (change.Username == nil || slices.Contains(c.unseen, change.pendingID))
 	}
 	return removed
 }
@@ -167,13 +194,21 @@ func (m *member) expectPosts() {
 }
 
 func TestRepliesStayTrueOnThreeDevicesWithOutagesAndWrongClocks(t *testing.T) {
+	useThreeDevices(t, func(step int) string { return fmt.Sprint("v", step) })
+}
+
+func TestRepliesStayTrueOnThreeDevicesWhenValuesRepeat(t *testing.T) {
+	useThreeDevices(t, func(step int) string { return []string{"", "wader"}[step%2] })
+}
+
+func useThreeDevices(t *testing.T, valueAt func(step int) string) {
 	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
 		phone := w.Phone()
 		m := &member{World: w, devices: []*Peer{phone, w.LaptopOf(phone), w.LaptopOf(phone)}}
 		m.ahead = map[*Peer]time.Duration{}
 		m.key = Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "heron"})).Key
 		for step := range 100 {
-			if m.act(step); step%20 == 19 {
+			if m.act(valueAt(step)); step%20 == 19 {
 				m.settle()
 				m.expectLastChange()
 				m.expectPosts()
