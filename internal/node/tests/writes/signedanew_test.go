@@ -126,7 +126,7 @@ func TestAReplyToAHeldPostWithAWrongDateSaysWhatItWaitsFor(t *testing.T) {
 		reply := w.Pend(phone, api.Draft{Text: "late", Labels: []string{"reply:" + parent}}).ID
 		Offline(phone, false)
 		time.Sleep(time.Minute)
-		w.ExpectHeld(phone, api.ByCopy, "")
+		w.ExpectHeld(phone, "", api.ByCopy) // the fast clock has the post listed last
 		Must(phone.Confirm(w.Ctx, parent))
 		w.Drain(phone)
 		time.Sleep(Due)
