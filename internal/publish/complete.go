@@ -2,15 +2,12 @@ package publish
 
 import (
 	"context"
-	"encoding/binary"
-	"maps"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/murmur-search/murmur/internal/async"
-	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -36,32 +33,23 @@ var unhurried = overlay.RouteOptions{Class: transport.Publish, Sparing: true}
 
 // Restore returns when the records that this store has in some shards are saved in all of theirs, or ctx ends.
 func (p *Publisher) Restore(ctx context.Context, in func(shard.Shard) bool) {
-	left, _ := p.recordsOf(func(e *shard.Entry) bool { return in(e.Shard) }) // a store that has failed has none
-	slices.Reverse(left)                                                     // the newest are the likeliest to be lacking
-	p.completeAll(ctx, left, shard.TermsOf)
+	// A recall is only a part of a pending delete, which its device repeats or has cancelled.
+	left, _ := p.holdings(func(e *shard.Entry) bool { // a store that has failed has none
+		return in(e.Shard) && e.Record.Kind != posting.Claim && (e.Shard.Content() != shard.Recalls || isCutoff(e.Record))
+	})
+	slices.Reverse(left) // the newest are the likeliest to be lacking
+	p.completeAll(ctx, left, func(r *posting.Record) []shard.Term {
+		if isCutoff(r) {
+			return []shard.Term{shard.From(r.Author, shard.Recalls)}
+		}
+		return shard.TermsOf(r)
+	})
 }
 
-// recordsOf returns a key for each record that has a wanted entry and may borrow a slot, in the order of their IDs.
-func (p *Publisher) recordsOf(wanted func(*shard.Entry) bool) (keys []shard.Key, err error) {
-	found := map[posting.ID]shard.Key{}
-	err = p.Store.View(func(tx store.Reader) error {
-		tx.Ascend(store.Postings, nil, nil, func(key, value []byte) bool {
-			e, err := shard.Decode(key, value)
-			if err == nil && e.Record != nil && e.Shard.Content() != shard.Recalls && wire.MayBorrow(e.Record) && wanted(&e) {
-				found[e.Record.ID] = shard.Key(key)
-			}
-			return true
-		})
-		return nil
-	})
-	for _, id := range slices.SortedFunc(maps.Keys(found), posting.ID.Compare) {
-		keys = append(keys, found[id])
-	}
-	return keys, err
-}
+func isCutoff(r *posting.Record) bool { return r.Kind == posting.Tombstone && r.ID.IsCutoff() }
 
 // completeAll reports false if ctx ends first.
-func (p *Publisher) completeAll(ctx context.Context, left []shard.Key, terms termsOf) bool {
+func (p *Publisher) completeAll(ctx context.Context, left []holding, terms termsOf) bool {
 	for len(left) > 0 && p.awaitNextPeriod(ctx) {
 		var tries errgroup.Group
 		tries.SetLimit(completedAtOnce)
@@ -76,10 +64,10 @@ func (p *Publisher) completeAll(ctx context.Context, left []shard.Key, terms ter
 			})
 		}
 		_ = tries.Wait() // none fails
-		var again []shard.Key
-		for i, key := range left {
+		var again []holding
+		for i, h := range left {
 			if !done[i] {
-				again = append(again, key)
+				again = append(again, h)
 			}
 		}
 		left = again
@@ -101,41 +89,60 @@ func (p *Publisher) awaitLoans(ctx context.Context) bool {
 }
 
 // complete makes one try at a stored record, and reports whether it needs no other. It keeps nothing in the outbox.
-func (p *Publisher) complete(ctx context.Context, key shard.Key, terms termsOf) (done bool) {
-	var e shard.Entry
-	var written uint64
-	err := p.Store.View(func(tx store.Reader) error {
-		e, _ = shard.Decode(key[:], slices.Clone(tx.Get(store.Postings, key[:]))) // it fails if the entry has gone
-		if order := tx.Get(store.Meta, metakey.Backdated(key)); len(order) == 8 {
-			written = binary.BigEndian.Uint64(order)
-		}
-		return nil
-	})
-	record := e.Record
+func (p *Publisher) complete(ctx context.Context, h holding, terms termsOf) (done bool) {
+	record, err := store.Read(p.Store, h.recordIn)
 	if record == nil {
 		return err == nil
 	}
-	deliveries, lacking := p.survey(ctx, record, terms(record))
+	if p.completeVersion(ctx, h, record, terms) {
+		return true
+	}
+	// This copy may be out of date, and only this peer may know where the later version has yet to go.
+	later, _ := p.Find(ctx, terms(record)[0].Shard, record.ID)
+	return later != nil && later.Supersedes(record) && p.completeVersion(ctx, h, later, terms)
+}
+
+func (p *Publisher) completeVersion(ctx context.Context, h holding, record *posting.Record, terms termsOf) (done bool) {
+	deliveries, lacking := p.survey(ctx, record, h.after(terms(record)))
 	if len(lacking) == 0 {
 		return true
 	}
-	if !p.awaitLoans(ctx) {
-		return false
-	}
-	admission := p.borrow(ctx, record, lacking[p.Rand.IntN(len(lacking))])
-	if admission == nil {
-		found, _ := p.Find(ctx, deliveries[0].term.Shard, record.ID) // this copy may be out of date
-		return found != nil && found.Supersedes(record)
-	}
 	j, end := p.errand(ctx, task{Record: record.Raw, Pause: dutyPause}, record)
 	defer end()
+	if record.Kind == posting.Card {
+		return j.deliverCard(record) == nil
+	}
+	admission := j.admitStored(lacking)
+	if admission == nil {
+		return false
+	}
 	// A purge's number is no lower than its time, so when the post was written tells which purges it comes after.
-	made := posting.FirstAt(max(written, record.ID.Order())).Time()
+	made := posting.FirstAt(max(h.written, record.ID.Order())).Time()
 	j.caution.Store(&caution{Heard: posting.OrderAt(made.Add(-posting.ClockSlack))})
-	// A version that has reached the author's shard since the loan may be a later one, which the next try finds out.
 	t := &ticket{pass: admission.Pass()}
-	return j.deliverAll(deliveries[:1], record, t) == nil && len(deliveries[0].met) == 0 &&
-		j.deliverAll(deliveries, record, t) == nil
+	if j.deliverAll(deliveries[:1], record, t) != nil {
+		return j.cutoffAmong(deliveries[0].met, record) != nil
+	}
+	// A version that has reached the author's shard since the admission may be a later one.
+	isLater := func(raw []byte) bool {
+		other, err := p.Verifier.Open(raw)
+		return err == nil && rivals(record, other) && other.Supersedes(record)
+	}
+	return !slices.ContainsFunc(deliveries[0].met, isLater) && j.deliverAll(deliveries, record, t) == nil
+}
+
+// admitStored returns an admission, or nil. Only a post needs a loan once its author's shard has it.
+func (j *job) admitStored(lacking []ring.Position) *wire.Admission {
+	if j.record.Kind != posting.Post {
+		if asked := j.ask(j.record, j.period(), nil); !lacked(asked.err) {
+			return asked.admission
+		}
+		lacking = lacking[:1] // the gate knows nothing of the terms that it clears
+	}
+	if !j.awaitLoans(j.ctx) {
+		return nil
+	}
+	return j.borrow(j.ctx, j.record, lacking[j.Rand.IntN(len(lacking))])
 }
 
 // survey returns a record's deliveries to some terms, and the homes of those that are not known to be saved.

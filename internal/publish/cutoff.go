@@ -40,6 +40,13 @@ func (j *job) heeded(record *posting.Record) (unheard uint64, lifted []posting.I
 	return unheard, append(lifted, j.liftedFor(record.Author, record.ID, unheard)...)
 }
 
+// cutoffAmong returns the one of the records that the author's replicas have shown that holds a post back, or nil.
+func (j *job) cutoffAmong(shown [][]byte, record *posting.Record) *posting.Record {
+	var write wire.Write
+	write.Unheard, write.Lifted = j.heeded(record)
+	return write.CutoffAmong(shown, record, j.Verifier)
+}
+
 // age is the time since the write was taken, by the lease clock. It is great after a restart.
 func (j *job) age() time.Duration { return j.Clock.Elapsed() - j.submitted }
 

@@ -134,9 +134,7 @@ func (j *job) send(s step) (r report) {
 		}
 	}
 	if j.anchored = atAuthor.saved; !j.anchored {
-		var write wire.Write
-		write.Unheard, write.Lifted = j.heeded(record)
-		r.cutoff = write.CutoffAmong(atAuthor.met, record, j.Verifier)
+		r.cutoff = j.cutoffAmong(atAuthor.met, record)
 	}
 	r.metAll, atAuthor.met = atAuthor.metAll, nil
 	if s == toAll && record.Kind == posting.Profile && !r.metAll {

@@ -124,7 +124,7 @@ func (p *Publisher) Respell(ctx context.Context) {
 	if done, err := store.Get(p.Store, store.Meta, []byte(metakey.Respelled)); err != nil || done != nil {
 		return
 	}
-	left, err := p.recordsOf(func(e *shard.Entry) bool { return e.IsAtAuthor() && len(shard.LateTermsOf(e.Record)) > 0 })
+	left, err := p.holdings(func(e *shard.Entry) bool { return e.IsAtAuthor() && len(shard.LateTermsOf(e.Record)) > 0 })
 	// Each holder has its own order, so they share the work.
 	p.Rand.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] })
 	terms := func(r *posting.Record) []shard.Term {

@@ -71,14 +71,26 @@ func (r *Replica) leadsTo(ctx context.Context, from, to shard.Shard, id posting.
 	return slices.ContainsFunc(next, func(h shard.Handover) bool { return r.leadsTo(ctx, from.Child(h, order), to, id) })
 }
 
-// noteBackdated keeps the time at which a post with an earlier date is written on a side that has started over.
-// If it has to be restored, that tells which purges it comes after.
-func (r *Replica) noteBackdated(e shard.Entry) error {
-	if e.Record.Kind != posting.Post || r.recent(e.Record.ID) || r.Overlay.Standing().StartedOver == 0 {
+// noteBackdated keeps the time at which a post is written on a side that has started over, unless its date will do.
+// If it has to be restored, it passes the purges that began over ClockSlack before. So that time is put late enough
+// for those that its writer had heard of.
+func (r *Replica) noteBackdated(e shard.Entry, w *wire.Write) error {
+	if e.Record.Kind != posting.Post || r.Overlay.Standing().StartedOver == 0 {
 		return nil
 	}
-	key, now := metakey.Backdated(e.Key()), binary.BigEndian.AppendUint64(nil, posting.OrderAt(r.Clock.Now()))
-	return r.Store.Update(func(w store.Writer) error { return w.Put(store.Meta, key, now) })
+	heard := w.Unheard
+	for _, cutoff := range w.Lifted {
+		heard = max(heard, cutoff.Number())
+	}
+	written := heard + uint64(posting.ClockSlack.Microseconds())
+	if !r.recent(e.Record.ID) {
+		written = max(written, posting.OrderAt(r.Clock.Now()))
+	}
+	if written <= e.Record.ID.Order() {
+		return nil
+	}
+	key, value := metakey.Backdated(e.Key()), binary.BigEndian.AppendUint64(nil, written)
+	return r.Store.Update(func(w store.Writer) error { return w.Put(store.Meta, key, value) })
 }
 
 func forgetBackdated(w store.Writer, entry shard.Key) error {
