@@ -77,7 +77,8 @@ func (c check) begin(w store.Writer) error {
 			return nil
 		}
 	}
-	return c.put(w, record.ID)
+	// A check lasts for a day, so it must not come out of the reserve, nor take the room of new posts.
+	return errors.Join(eraseCheck(w, record.ID), w.IfRoom(func(w store.Writer) error { return c.put(w, record.ID) }))
 }
 
 func (c check) ageAt(t time.Time) time.Duration { return t.Sub(time.UnixMicro(c.Saved)) }

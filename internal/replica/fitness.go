@@ -2,7 +2,11 @@ package replica
 
 import (
 	"errors"
+	"slices"
 
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
@@ -31,3 +35,17 @@ func (l *leasing) resignIfUnfit() bool {
 
 // lacksRoom reports whether the last entries did not fit, and still would not. A quiet range may get no more for hours.
 func (r *Replica) lacksRoom() bool { return r.diskFull.Load() && r.Store.Full() }
+
+// mustServeFull reports whether the disk is full, and no delete could be saved without this peer. To keep its lease
+// it stores whatever its fellows hold. That stays little, since it admits nothing new.
+func (r *Replica) mustServeFull() bool {
+	return r.diskFull.Load() && len(r.Overlay.View().Members) <= ring.Quorum && r.lacksRoom()
+}
+
+// isUpkeep reports whether entries may use some of the room that is kept for deletes.
+func (r *Replica) isUpkeep(entries []shard.Entry) bool {
+	adds := func(e shard.Entry) bool {
+		return e.Record == nil || e.Record.Kind != posting.Tombstone && !e.Record.IsRemoval()
+	}
+	return !slices.ContainsFunc(entries, adds) || r.mustServeFull()
+}

@@ -32,8 +32,11 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 	var displaced []*duty
 	var owesCard bool
 	var fresh []*shard.Entry
-	keys := make(map[uint64]shard.Key, len(entries))
+	keys, upkeep := make(map[uint64]shard.Key, len(entries)), r.isUpkeep(entries)
 	err := r.Store.Update(func(w store.Writer) (err error) {
+		if upkeep {
+			w.MarkUpkeep()
+		}
 		if err := check(w); err != nil {
 			return err
 		}
@@ -72,7 +75,7 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 	if logged != nil {
 		r.changes.finish(logged, err == nil)
 	}
-	if len(keys) > 0 {
+	if len(keys) > 0 && (err != nil || !upkeep) {
 		r.diskFull.Store(errors.Is(err, store.ErrFull))
 	}
 	if err != nil {

@@ -312,6 +312,7 @@ func (t *table) save(st store.Store, run uint32) error {
 		return err
 	}
 	return st.Update(func(w store.Writer) error {
+		w.MarkUpkeep()
 		return errors.Join(putTable(w, saved), w.Put(store.Meta, []byte(metakey.ReplicaProven), proven),
 			w.Put(store.Meta, []byte(metakey.ReplicaVotes), encodedVotes),
 			w.Put(store.Meta, []byte(metakey.ReplicaBroken), broken), w.Put(store.Meta, []byte(metakey.ReplicaWaited), waited))

@@ -47,14 +47,11 @@ func isAt(path string, opened fs.FileInfo) bool {
 }
 
 func (c *committer) Check() error {
-	if err := c.Medium.Check(); !errors.Is(err, errLogGone) {
+	if err := c.Medium.Check(); !errors.Is(err, errLogGone) || c.Stalled() {
 		return err
 	}
 	return c.alone(func() error {
-		if c.closed {
-			return ErrClosed
-		}
-		tx, err := c.Begin()
+		tx, err := c.begin()
 		if err != nil {
 			return err
 		}

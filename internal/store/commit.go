@@ -29,8 +29,8 @@ type Transaction interface {
 	Reader
 	// Set stores a copy of k and v. A nil v deletes, and replaces says that the key was there.
 	Set(t Table, k, v []byte, replaces bool)
-	// Fits reports whether the transaction may add this many bytes, new postings among them or not.
-	Fits(growth int64, postings bool) bool
+	// Fits reports whether the transaction may add this many bytes.
+	Fits(growth int64, need Need) bool
 	Commit(Totals) error
 	Abort()
 }
@@ -40,24 +40,28 @@ type Transaction interface {
 // for company, so a lone update is not delayed.
 type committer struct {
 	Medium
-	turn    chan struct{} // A lock on the fields below. Not a mutex, as its holder may sleep.
-	waiting atomic.Int32  // Updates that are certain to take the turn.
-	refused atomic.Int64  // The growth of the last update that found no room, or 0.
-	// syncingSince is when the commit under way began, or nil.
-	syncingSince atomic.Pointer[time.Time]
-	open         *batch
-	closed       bool
+	turn     chan struct{} // A lock on the fields below. Not a mutex, as its holder may sleep.
+	waiting  atomic.Int32  // Updates that are certain to take the turn.
+	shortage shortage
+	// heldSince is when the turn was taken, or nil. Its holder may wait for the disk long before it commits.
+	heldSince atomic.Pointer[time.Time]
+	open      *batch
+	closed    bool
 }
 
 // batch is the updates that share a transaction.
 type batch struct {
-	tx      Transaction
-	totals  Totals
-	updates int
-	changed bool
-	err     error // Fails every update. Final once done is closed.
-	done    chan struct{}
+	tx     Transaction
+	totals Totals
+	// syncedBytes is the size of the state that it began from.
+	syncedBytes int64
+	updates     int
+	changed     bool
+	err         error // Fails every update. Final once done is closed.
+	done        chan struct{}
 }
+
+func (b *batch) fits(need Need) bool { return b.tx.Fits(b.totals.Bytes-b.syncedBytes, need) }
 
 // On returns the store that m holds.
 func On(m Medium) Store {
@@ -75,11 +79,11 @@ func (c *committer) Bytes() int64 { return c.Synced().Bytes }
 
 func (c *committer) Update(f func(Writer) error) error {
 	c.waiting.Add(1)
-	c.turn <- struct{}{}
+	c.lock()
 	c.waiting.Add(-1)
 	b, err := c.join()
 	if err != nil {
-		<-c.turn
+		c.unlock()
 		return err
 	}
 	err = c.takeTurn(b, f)
@@ -91,16 +95,30 @@ func (c *committer) Update(f func(Writer) error) error {
 	return err
 }
 
-func (c *committer) join() (*batch, error) {
+func (c *committer) lock() {
+	c.turn <- struct{}{}
+	c.heldSince.Store(new(time.Now()))
+}
+
+func (c *committer) unlock() {
+	c.heldSince.Store(nil)
+	<-c.turn
+}
+
+func (c *committer) begin() (Transaction, error) {
 	if c.closed {
 		return nil, ErrClosed
 	}
+	return c.Begin()
+}
+
+func (c *committer) join() (*batch, error) {
 	if c.open == nil {
-		tx, err := c.Begin()
+		tx, err := c.begin()
 		if err != nil {
 			return nil, err
 		}
-		c.open = &batch{tx: tx, totals: c.Synced(), done: make(chan struct{})}
+		c.open = &batch{tx: tx, totals: c.Synced(), syncedBytes: c.Bytes(), done: make(chan struct{})}
 	}
 	c.open.updates++
 	return c.open, nil
@@ -118,14 +136,17 @@ func (c *committer) takeTurn(b *batch, f func(Writer) error) error {
 		if b.err != nil || b.updates >= maxBatchUpdates || c.waiting.Load() == 0 {
 			c.finish()
 		}
-		<-c.turn
+		c.unlock()
 	}()
 	err := c.Guard(func() error { return f(w) })
 	// Room is judged on the whole update, so that a post can always give way to its tombstone.
 	if err == nil && b.totals.Bytes > before.Bytes && !w.usesReserve {
-		postings := b.totals.Entries[Postings] > before.Entries[Postings] || b.totals.Entries[Sieves] > before.Entries[Sieves]
-		if !b.tx.Fits(b.totals.Bytes-c.Synced().Bytes, postings) {
-			c.refused.Store(b.totals.Bytes - before.Bytes)
+		need := ForOwn
+		if b.totals.Entries[Postings] > before.Entries[Postings] || b.totals.Entries[Sieves] > before.Entries[Sieves] {
+			need = ForPostings
+		}
+		if fits := b.fits(need) || w.isUpkeep && b.fits(ForUpkeep); !fits {
+			c.shortage.refused[need].Store(b.totals.Bytes - before.Bytes)
 			err = ErrFull
 		}
 	}
@@ -136,8 +157,8 @@ func (c *committer) takeTurn(b *batch, f func(Writer) error) error {
 func (c *committer) finish() {
 	b := c.open
 	if b.err == nil && b.changed {
-		if b.err = c.commit(b); errors.Is(b.err, ErrFull) {
-			c.refused.Store(1) // The reserve has been given up, and nothing fits until it is back.
+		if b.err = b.tx.Commit(b.totals); errors.Is(b.err, ErrFull) {
+			c.shortage.refused[ForOwn].Store(1) // The reserve has been given up, and nothing fits until it is back.
 		}
 	} else {
 		b.tx.Abort()
@@ -146,21 +167,15 @@ func (c *committer) finish() {
 	close(b.done)
 }
 
-func (c *committer) commit(b *batch) error {
-	c.syncingSince.Store(new(time.Now()))
-	defer c.syncingSince.Store(nil)
-	return b.tx.Commit(b.totals)
-}
-
 func (c *committer) Stalled() bool {
-	since := c.syncingSince.Load()
+	since := c.heldSince.Load()
 	return since != nil && time.Since(*since) > StallTime
 }
 
 // alone runs f while no transaction is open.
 func (c *committer) alone(f func() error) error {
-	c.turn <- struct{}{}
-	defer func() { <-c.turn }()
+	c.lock()
+	defer c.unlock()
 	if c.open != nil {
 		c.finish()
 	}
@@ -183,10 +198,22 @@ type writer struct {
 	batch       *batch
 	replaced    []entry
 	iterations  int
+	isUpkeep    bool
 	usesReserve bool
 }
 
 func (w *writer) UseReserve() { w.usesReserve = true }
+
+func (w *writer) MarkUpkeep() { w.isUpkeep = true }
+
+func (w *writer) IfRoom(f func(Writer) error) error {
+	part, before := &writer{Reader: w.Reader, batch: w.batch, iterations: w.iterations}, w.batch.totals.Bytes
+	defer func() { w.replaced = append(w.replaced, part.replaced...) }()
+	if err := f(part); err != nil || w.batch.totals.Bytes <= before || w.batch.fits(ForExtras) {
+		return err
+	}
+	return part.undo()
+}
 
 type entry struct {
 	table      Table

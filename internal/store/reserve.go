@@ -35,13 +35,19 @@ func (r *reserve) restore() bool {
 	if r.held || time.Now().Before(r.retry) {
 		return r.held
 	}
-	if errors.Is(classify(r.write()), ErrFull) || errors.Is(classify(r.probe()), ErrFull) {
+	if errors.Is(classify(r.write()), ErrFull) || errors.Is(classify(r.probe(spareBytes)), ErrFull) {
 		r.release()
 		return false
 	}
 	// Any other failure, such as a read-only directory, says nothing about room.
 	r.held = true
 	return true
+}
+
+// leavesHalf reports whether the disk can take some bytes, and still have half of a released reserve
+// for the peer's own deletes.
+func (r *reserve) leavesHalf(bytes int64) bool {
+	return !errors.Is(classify(r.probe(reserveBytes/2+max(bytes, 0))), ErrFull)
 }
 
 func (r *reserve) write() error {
@@ -51,9 +57,9 @@ func (r *reserve) write() error {
 	return writeRandom(r.path, reserveBytes)
 }
 
-func (r *reserve) probe() error {
+func (r *reserve) probe(size int64) error {
 	defer os.Remove(r.path + ".new")
-	return writeRandom(r.path+".new", spareBytes)
+	return writeRandom(r.path+".new", size)
 }
 
 func writeRandom(path string, size int64) error {

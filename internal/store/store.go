@@ -67,6 +67,10 @@ type Writer interface {
 	// UseReserve lets the update grow a full store, into the room that is kept for deletes. It is for
 	// small entries that soon go again.
 	UseReserve()
+	// MarkUpkeep lets the update use half of the room that new postings must leave.
+	MarkUpkeep()
+	// IfRoom runs a part that the update can do without, and undoes it unless there is room to spare.
+	IfRoom(part func(Writer) error) error
 }
 
 // Store is safe for concurrent use. A function given to View or Update must not wait for anything,
@@ -86,8 +90,9 @@ type Store interface {
 	// Check returns the reason if the store has failed for good, or if what it takes now would not be there after a restart.
 	Check() error
 	// Full reports whether the last update that was refused for want of room would still find none.
+	// If the disk is slow to tell, it answers from what it last knew.
 	Full() bool
-	// Stalled reports whether a commit has been under way for over StallTime. Every update waits for that.
+	// Stalled reports whether the disk has held up one piece of work for over StallTime. Every update waits for that.
 	Stalled() bool
 	// Close waits for the calls in progress. It may be called again.
 	Close() error

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// ownShare is the part of MaxBytes, as a divisor, that new postings may not use.
-	ownShare = 16
 	// pageOverhead is how many bytes of pages a byte of entries takes at worst: a split leaves two half-empty pages.
 	pageOverhead = 2
 	// A slow disk puts many edits in each record, and the more a checkpoint has, the more pages they share.
@@ -63,17 +61,18 @@ func (w *fileWriter) Set(t Table, k, v []byte, replaces bool) {
 	}
 }
 
-func (w *fileWriter) Fits(growth int64, postings bool) bool {
+func (w *fileWriter) Fits(growth int64, need Need) bool {
 	f := w.file
+	onDisk := f.reserve.restore() || need == ForUpkeep && f.reserve.leavesHalf(growth*pageOverhead)
+	if !onDisk || !w.withinLimit((growth+f.state.Load().pendingBytes)*pageOverhead, need) {
+		return false
+	}
 	f.db.MaxSize = int(f.maxFile)
-	return f.reserve.restore() && w.withinLimit((growth+f.state.Load().pendingBytes)*pageOverhead, postings)
+	return true
 }
 
-func (w *fileWriter) withinLimit(more int64, postings bool) bool {
-	limit := w.file.maxBytes
-	if postings {
-		limit -= limit / ownShare
-	}
+func (w *fileWriter) withinLimit(more int64, need Need) bool {
+	limit := need.shareOf(w.file.maxBytes)
 	if limit <= 0 {
 		return true
 	}
@@ -124,7 +123,7 @@ func (f *file) syncLog(next *syncedState, record []byte) error {
 func (w *fileWriter) claimRoom() bool {
 	f := w.file
 	room := int64(w.next.sets)*pagesPerEdit*f.pageSize + w.next.pendingBytes*pageOverhead
-	if !f.reserve.held || !w.withinLimit(room, true) {
+	if !f.reserve.held || !w.withinLimit(room, ForPostings) {
 		return false
 	}
 	used := w.base.tx.Size()

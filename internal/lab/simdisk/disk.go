@@ -152,7 +152,9 @@ func (d *draft) Set(t store.Table, k, v []byte, _ bool) {
 	l.set(k, v)
 }
 
-func (d *draft) Fits(int64, bool) bool { return !d.mount.disk.full.Load() }
+func (d *draft) Fits(_ int64, need store.Need) bool {
+	return !d.mount.disk.full.Load() || need == store.ForUpkeep
+}
 
 func (d *draft) Commit(sums store.Totals) error {
 	d.totals = sums

@@ -3,6 +3,8 @@ package disks_test
 import (
 	"errors"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -53,5 +55,66 @@ func TestAClientOnAFullDiskFindsPeopleThatItHasNotSeen(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+// oneOfThreeFills fills a disk while it lacks a post that its fellows hold.
+func oneOfThreeFills(w *World) (full *Peer) {
+	full = w.Peers[0]
+	held := Must(full.Status(w.Ctx)).Postings
+	var publishing sync.WaitGroup
+	publishing.Go(func() { Must(w.Peers[1].Publish(w.Ctx, longPost(0))) })
+	for Must(full.Status(w.Ctx)).Postings == held {
+		time.Sleep(time.Millisecond)
+	}
+	full.Disk.SetFull(true)
+	publishing.Wait()
+	time.Sleep(30 * time.Second)
+	return full
+}
+
+func TestOneFullDiskAmongThreeStopsNoDelete(t *testing.T) {
+	InWorld(t, 3, 100, func(t *testing.T, w *World) {
+		first := w.Save(w.Peers[0], api.Draft{Text: "regret"})
+		w.Save(w.Peers[0], api.Draft{Text: "regret again"})
+		full := oneOfThreeFills(w)
+		if state, err := full.Delete(w.Ctx, first.ID, ""); state != api.Saved {
+			t.Fatalf("the delete is %q: %v", state, err)
+		}
+		w.Purge(full, api.Purge{All: true})
+		time.Sleep(Due)
+		w.Expect("regret")
+		w.Pend(w.Peers[1], api.Draft{Text: "no room"})
+	})
+}
+
+// A removal needs a slot, and a claim does not show what it is for.
+func TestKnownBugOneFullDiskAmongThreeKeepsAProfile(t *testing.T) {
+	InWorld(t, 3, 100, func(t *testing.T, w *World) {
+		Must(w.Peers[0].SetProfile(w.Ctx, api.ProfileDraft{Username: "ana"}))
+		removal := Must(oneOfThreeFills(w).RemoveProfile(w.Ctx, ""))
+		knownbug.Always(t, func() error {
+			if removal.State != api.Saved {
+				return errors.New("the removal is pending")
+			}
+			return nil
+		})
+	})
+}
+
+func TestDisksThatFillOneAfterAnotherFlagNoReads(t *testing.T) {
+	InWorld(t, 8, 1000, func(t *testing.T, w *World) {
+		storing, writer, words := w.Peers, w.AddOutsider(), Numbered("word", 20)
+		time.Sleep(30 * time.Second)
+		for i, p := range storing {
+			p.Disk.SetFull(true)
+			Must(writer.Publish(w.Ctx, api.Draft{Text: strings.Join(words[i:], " ")}))
+		}
+		time.Sleep(2 * time.Minute)
+		for _, word := range words {
+			if Must(writer.Search(w.Ctx, api.Request{Query: word})).Partial {
+				t.Errorf("%s is flagged, though every peer runs and can read", word)
+			}
+		}
 	})
 }

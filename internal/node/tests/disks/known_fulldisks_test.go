@@ -12,15 +12,19 @@ import (
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
-// Each disk fills at another post, so every replica lacks something that a fellow holds.
+// Near its limit each disk refuses another post, so every replica lacks something that a fellow holds.
 func TestKnownBugDisksThatFillTogetherFlagReads(t *testing.T) {
 	knownbug.InOneOf(t, 8, func(t *testing.T) (bug error) {
-		InWorld(t, 8, 1000, func(_ *testing.T, w *World) {
+		InWorld(t, 5, 1000, func(_ *testing.T, w *World) {
 			storing, writer, words := w.Peers, w.AddOutsider(), Numbered("word", 20)
 			time.Sleep(30 * time.Second)
 			for i, p := range storing {
 				p.Disk.SetFull(true)
 				Must(writer.Publish(w.Ctx, api.Draft{Text: strings.Join(words[i:], " ")}))
+				p.Disk.SetFull(false)
+			}
+			for _, p := range storing {
+				p.Disk.SetFull(true)
 			}
 			time.Sleep(2 * time.Minute)
 			flagged := func(word string) bool { return Must(writer.Search(w.Ctx, api.Request{Query: word})).Partial }
