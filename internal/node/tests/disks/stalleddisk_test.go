@@ -3,6 +3,7 @@ package disks_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -19,9 +20,9 @@ func TestAFrozenDiskIsNamedAndRefusesNewPosts(t *testing.T) {
 		}
 		before := w.Save(writer, api.Draft{Text: "storm before"})
 		writer.Disk.SetSyncDelay(2 * time.Minute)
-		var first api.Receipt
+		draft := api.Draft{Text: "storm first", RequestID: "first"}
 		var publishing sync.WaitGroup
-		publishing.Go(func() { first = Must(writer.Publish(w.Ctx, api.Draft{Text: "storm first"})) })
+		publishing.Go(func() { wantNoRefusal(t, errorOf(writer.Publish(w.Ctx, draft))) })
 		time.Sleep(15 * time.Second)
 		writer.Disk.SetSyncDelay(0)
 		if !saysSo() {
@@ -35,6 +36,10 @@ func TestAFrozenDiskIsNamedAndRefusesNewPosts(t *testing.T) {
 		publishing.Wait()
 		w.Drain(writer)
 		w.Settle()
+		first := Must(writer.Publish(w.Ctx, draft))
+		if first.State != api.Saved || first.Time.After(began) {
+			t.Errorf("a repeat of the first request gets %+v", first)
+		}
 		after := w.Save(writer, api.Draft{Text: "storm after"})
 		time.Sleep(Due)
 		if w.ExpectShown("storm", before, first, after); saysSo() {
@@ -70,7 +75,7 @@ func TestAFrozenDiskRefusesWhatWouldWaitBehindAnEarlierWrite(t *testing.T) {
 		phone.Disk.SetSyncDelay(2 * time.Minute)
 		var requests sync.WaitGroup
 		defer requests.Wait()
-		requests.Go(func() { Must(0, rename()) })
+		requests.Go(func() { wantNoRefusal(t, rename()) })
 		time.Sleep(15 * time.Second)
 		phone.Disk.SetSyncDelay(0)
 		for name, request := range map[string]func() error{
@@ -103,7 +108,7 @@ func TestAFrozenDiskRefusesEveryRequestThatWrites(t *testing.T) {
 		unsent := w.Pend(phone, api.Draft{Text: "storm unsent"})
 		phone.Disk.SetSyncDelay(2 * time.Minute)
 		var requests sync.WaitGroup
-		requests.Go(func() { Must(phone.CreateIdentity(w.Ctx, "first", "")) })
+		requests.Go(func() { wantNoRefusal(t, errorOf(phone.CreateIdentity(w.Ctx, "first", ""))) })
 		time.Sleep(15 * time.Second)
 		phone.Disk.SetSyncDelay(0)
 		if Must(phone.Status(w.Ctx)).Ready {
@@ -131,8 +136,17 @@ func TestAFrozenDiskRefusesEveryRequestThatWrites(t *testing.T) {
 			})
 		}
 		requests.Wait()
+		time.Sleep(2 * time.Minute)
+		Must(phone.Secret(w.Ctx, "first"))
 		w.ExpectListed(phone, "post storm unsent")
 	})
+}
+
+// wantNoRefusal is for a write that the disk has frozen on, and which is made when it thaws.
+func wantNoRefusal(t *testing.T, err error) {
+	if err != nil && !strings.Contains(err.Error(), "may yet be made") {
+		t.Errorf("it is refused: %v", err)
+	}
 }
 
 func errorOf[T any](_ T, err error) error { return err }

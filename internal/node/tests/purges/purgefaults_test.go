@@ -66,11 +66,12 @@ func TestAPostThatIsHeldUpInItsAdmissionDoesNotOutliveAPurge(t *testing.T) {
 		NextPeriod()
 		phone.Disk.SetSyncDelay(30 * time.Second)
 		var publishing sync.WaitGroup
-		publishing.Go(func() { Must(phone.Publish(w.Ctx, api.Draft{Text: "regret"})) })
+		publishing.Go(func() { _, _ = phone.Publish(w.Ctx, api.Draft{Text: "regret"}) }) // it is left in doubt
 		time.Sleep(time.Second)
 		phone.Disk.SetSyncDelay(0)
 		w.Purge(laptop, api.Purge{All: true})
 		publishing.Wait()
+		w.Eventually("the post is on disk", func() bool { return len(w.Listed(phone)) > 0 })
 		w.ExpectHeld(phone, api.ByPurge)
 		time.Sleep(Due)
 		w.ExpectShown("regret")
