@@ -15,6 +15,6 @@ That still left purges, cancels, imports, mutes and changes of identities. One g
 
 **Cost.** A secret cannot be exported meanwhile, since the peer must first note that it is shared. A repeat that only asks about an earlier write is refused too.
 
-**What is left.** A write that came before then waits for the disk, since it may or may not be on it and no reply would be true.
+**What was left.** A write that came before then waited for the disk, since it may or may not be on it. It is now [told just that](bug-write-waits-out-a-freeze.md).
 
 **Test.** `TestAFrozenDiskIsNamedAndRefusesNewPosts`, `TestAFrozenDiskRefusesWhatWouldWaitBehindAnEarlierWrite` and `TestAFrozenDiskRefusesEveryRequestThatWrites`.

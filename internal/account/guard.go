@@ -2,6 +2,8 @@ package account
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/publish"
@@ -9,16 +11,40 @@ import (
 
 // Every request that writes to the disk comes in here.
 
-var errStalled = api.Errorf(api.ErrUnavailable, "the peer's disk does not answer")
+var (
+	errStalled = api.Errorf(api.ErrUnavailable, "the peer's disk does not answer")
+	// errUndecided is of no kind, since each of those says that nothing has been done.
+	errUndecided = errors.New("the peer's disk has stopped answering in the middle of this write, which may yet be made")
+)
 
 // unlessStalled makes a request, or refuses it before it can wait for a frozen disk or for another request that does.
+// If the disk freezes under the request, that goes on, and only its caller is let go.
 // The store must not refuse for it: a process that was paused in a commit looks frozen too, and its replica would resign.
 func unlessStalled[T any](a *Account, request func() (T, error)) (reply T, err error) {
 	if a.store.Stalled() {
 		return reply, errStalled
 	}
-	reply, err = request()
-	return reply, Explained(err)
+	type outcome struct {
+		reply T
+		err   error
+	}
+	ended := make(chan outcome, 1)
+	go func() {
+		reply, err := request()
+		ended <- outcome{reply, Explained(err)}
+	}()
+	for wasStalled := false; ; { // it takes a second look to tell a stall from the end of a pause
+		select {
+		case o := <-ended:
+			return o.reply, o.err
+		case <-time.After(time.Second):
+		}
+		stalled := a.store.Stalled()
+		if stalled && wasStalled {
+			return reply, errUndecided
+		}
+		wasStalled = stalled
+	}
 }
 
 // Publish returns once the post is saved, or after 2 s with a pending receipt.

@@ -1,6 +1,7 @@
 package account
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -8,7 +9,9 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/search"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/source"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -23,20 +26,44 @@ func heedsDeletes(d api.Draft) bool {
 	return d.UnlessDeleted || d.UnlessDeletes != 0 || len(d.UnlessDeletedAs)+len(d.DespiteDeletesOf) > 0
 }
 
-// wasDeleted reports whether a delete holds a draft back. One that is pending here counts.
-func (a *Account) wasDeleted(
-	ctx context.Context, author posting.Signer, post *posting.Record, d api.Draft,
+// isHeldBack is wasDeleted for a post that has not been made. One that has is answered for by its own receipt.
+// All that it asks of the network is asked at once, since the request has only one patience.
+func (a *Account) isHeldBack(
+	ctx context.Context, author posting.Signer, post *posting.Record, d api.Draft, origin publish.Origin,
 ) (bool, error) {
-	switch {
-	case !heedsDeletes(d):
-		return false, nil
+	switch _, repeats, err := a.publisher.Requested(post, origin); {
+	case repeats || err != nil || !heedsDeletes(d):
+		return false, err
 	case len(d.UnlessDeletedAs) > maxVersions:
 		return false, api.Errorf(api.ErrInvalid, "unless_deleted_as takes up to %d versions", maxVersions)
 	case len(d.DespiteDeletesOf) > api.MaxOtherPosts:
 		return false, api.Errorf(api.ErrInvalid, "despite_deletes_of takes up to %d posts", api.MaxOtherPosts)
 	case d.UnlessDeletes < 0:
 		return false, api.Errorf(api.ErrInvalid, "unless_deletes is a number of posts")
-	case d.UnlessDeleted:
+	}
+	if a.hasMade(post.ID) {
+		return false, nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	made := a.startFinding(ctx, post.Author, post.ID)
+	if deleted, err := a.wasDeleted(ctx, author, post, d); !deleted {
+		return false, err
+	}
+	found := (<-made).record                                                        // offline, a delete that is pending here decides
+	return (found == nil || found.Kind != posting.Post) && !a.hasMade(post.ID), nil // another request may have, meanwhile
+}
+
+func (a *Account) hasMade(id posting.ID) bool {
+	receipt, err := a.publisher.Receipt(id)
+	return err == nil && (receipt.State == api.Saved || receipt.State == api.Pending)
+}
+
+// wasDeleted reports whether a delete holds a draft back. One that is pending here counts.
+func (a *Account) wasDeleted(
+	ctx context.Context, author posting.Signer, post *posting.Record, d api.Draft,
+) (bool, error) {
+	if d.UnlessDeleted {
 		d.UnlessDeletes = 1
 	}
 	var versions []posting.ID
@@ -106,18 +133,49 @@ func (a *Account) deletesAmong(
 				return
 			}
 		}
-		for _, id := range versions {
-			found, sure := a.findPost(ctx, post.Author, id)
-			if found != nil && found.Kind == posting.Tombstone {
-				if !yield(id, nil) {
+		findings := make([]<-chan finding, len(versions))
+		for i, id := range versions {
+			findings[i] = a.startFinding(ctx, post.Author, id)
+		}
+		var unknown error // comes last, so that a delete which is found decides all the same
+		if ofItsTime {
+			for id, err := range a.reader.DeletedAt(ctx, post.Author, post.ID.Time(), unit) {
+				if unknown = err; err == nil && !yield(id, nil) {
 					return
 				}
-			} else if !sure && !yield(id, search.ErrDeleteUnknown) {
-				return
 			}
 		}
-		if ofItsTime {
-			a.reader.DeletedAt(ctx, post.Author, post.ID.Time(), unit)(yield)
+		if id, err := firstDeleted(findings); id != nil {
+			yield(*id, nil)
+		} else if err = cmp.Or(err, unknown); err != nil {
+			yield(posting.ID{}, err)
 		}
 	}
+}
+
+// finding is what an author's shard has under an ID.
+type finding struct {
+	record *posting.Record
+	sure   bool
+}
+
+func (a *Account) startFinding(ctx context.Context, author posting.Key, id posting.ID) <-chan finding {
+	result := make(chan finding, 1)
+	go func() {
+		record, sure := a.reader.FindInTurn(ctx, shard.Author(author, shard.Posts), id)
+		result <- finding{record, sure}
+	}()
+	return result
+}
+
+// firstDeleted returns nil if it finds no tombstone, with an error if there may be one.
+func firstDeleted(findings []<-chan finding) (id *posting.ID, err error) {
+	for _, result := range findings {
+		if found := <-result; found.record != nil && found.record.Kind == posting.Tombstone {
+			return &found.record.ID, nil
+		} else if !found.sure {
+			err = search.ErrDeleteUnknown
+		}
+	}
+	return nil, err
 }

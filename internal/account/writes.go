@@ -33,21 +33,6 @@ func (a *Account) publishDraft(ctx context.Context, draft api.Draft) (api.Receip
 	return a.post(ctx, post, origin)
 }
 
-// isHeldBack is wasDeleted for a post that has not been made. One that has is answered for by its own receipt.
-func (a *Account) isHeldBack(ctx context.Context, author posting.Signer, post *posting.Record, draft api.Draft, origin publish.Origin) (bool, error) {
-	if _, repeats, err := a.publisher.Requested(post, origin); repeats || err != nil {
-		return false, err
-	}
-	if deleted, err := a.wasDeleted(ctx, author, post, draft); !deleted {
-		return false, err
-	}
-	if receipt, err := a.publisher.Receipt(post.ID); err == nil && (receipt.State == api.Saved || receipt.State == api.Pending) {
-		return false, nil
-	}
-	found, _ := a.findPost(ctx, post.Author, post.ID) // offline, a delete that is pending here decides
-	return found == nil || found.Kind != posting.Post, nil
-}
-
 func (a *Account) deletePost(ctx context.Context, encodedID, as string) (api.State, error) {
 	id, err := parseID(encodedID)
 	if err != nil {

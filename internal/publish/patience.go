@@ -50,18 +50,26 @@ func (p *Publisher) TakeTurn(ctx context.Context, name string) (done func(), err
 
 // awaitFate returns once a write has ended or is kept, and else why it was refused.
 func (j *job) awaitFate(ctx context.Context, asked time.Time) error {
-	// The disk gets the second half of the patience. Some writes use all of it to learn that they must be refused.
-	wait := patience / 2
-	if j.overCount || j.record.Kind == posting.Tombstone {
-		wait = patience
-	}
-	if j.isSavedBy(ctx, asked.Add(wait)) {
+	if j.isSavedBy(ctx, asked.Add(patience-j.timeToKeep())) {
 		return nil
 	}
 	if j.overCount {
 		j.refuse(j.overRate(wire.PeriodAt(time.UnixMicro(j.first.Accepted), j.Rules.Period)))
 	}
 	return j.keep()
+}
+
+// timeToKeep is how much of the patience is left to the disk.
+// Some writes need all the rest to learn that they must be refused.
+func (j *job) timeToKeep() time.Duration {
+	commits := 2 * j.Store.CommitTime() // its own, and one that is under way
+	switch {
+	case j.overCount:
+		return 0
+	case j.record.Kind == posting.Tombstone:
+		return commits
+	}
+	return max(commits, patience/2)
 }
 
 // await returns Saved, or the reason for a refusal. Failing either in time, it keeps the write and returns Pending.

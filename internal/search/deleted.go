@@ -8,10 +8,17 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
 )
 
 // ErrDeleteUnknown is the error of a look for a delete that no quorum answered.
 var ErrDeleteUnknown = api.Errorf(api.ErrUnavailable, "too few replicas answer to tell whether the post was deleted")
+
+// FindInTurn is Find for one of many looks that are made at once, which together must not flood the link.
+func (r *Reader) FindInTurn(ctx context.Context, home shard.Shard, id posting.ID) (found *posting.Record, sure bool) {
+	r.streamPace().pay(ctx, 1, 1)
+	return r.Find(ctx, home, id)
+}
 
 // DeletedAt gives the posts of some moment that an author has deleted, some perhaps twice. It ends with an error if there may be more.
 // unit is the coarsest for api.SameMoment.

@@ -44,9 +44,10 @@ type committer struct {
 	waiting  atomic.Int32  // Updates that are certain to take the turn.
 	shortage shortage
 	// heldSince is when the turn was taken, or nil. Its holder may wait for the disk long before it commits.
-	heldSince atomic.Pointer[time.Time]
-	open      *batch
-	closed    bool
+	heldSince  atomic.Pointer[time.Time]
+	commitTime atomic.Int64
+	open       *batch
+	closed     bool
 }
 
 // batch is the updates that share a transaction.
@@ -157,7 +158,7 @@ func (c *committer) takeTurn(b *batch, f func(Writer) error) error {
 func (c *committer) finish() {
 	b := c.open
 	if b.err == nil && b.changed {
-		if b.err = b.tx.Commit(b.totals); errors.Is(b.err, ErrFull) {
+		if b.err = c.commit(b); errors.Is(b.err, ErrFull) {
 			c.shortage.refused[ForOwn].Store(1) // The reserve has been given up, and nothing fits until it is back.
 		}
 	} else {
@@ -166,6 +167,14 @@ func (c *committer) finish() {
 	c.open = nil
 	close(b.done)
 }
+
+func (c *committer) commit(b *batch) error {
+	began := time.Now()
+	defer func() { c.commitTime.Store(int64(time.Since(began))) }()
+	return b.tx.Commit(b.totals)
+}
+
+func (c *committer) CommitTime() time.Duration { return time.Duration(c.commitTime.Load()) }
 
 func (c *committer) Stalled() bool {
 	since := c.heldSince.Load()

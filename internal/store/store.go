@@ -94,6 +94,8 @@ type Store interface {
 	Full() bool
 	// Stalled reports whether the disk has held up one piece of work for over StallTime. Every update waits for that.
 	Stalled() bool
+	// CommitTime is how long the last commit took.
+	CommitTime() time.Duration
 	// Close waits for the calls in progress. It may be called again.
 	Close() error
 }
