@@ -51,11 +51,9 @@ func readJoin(ctx context.Context, values []string, stdin io.Reader) (join []str
 			if value = string(pasted); !invitation.In(value) {
 				return nil, api.Errorf(api.ErrInvalid, "--join - found no invitation on standard input")
 			}
-		}
-		if invitation.In(value) {
 			join = append(join, value)
 		} else if value != "" {
-			join = append(join, strings.Split(value, ",")...)
+			join = append(join, invitation.Split(value)...)
 		}
 	}
 	return join, nil

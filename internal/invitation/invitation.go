@@ -52,13 +52,34 @@ func (i Invitation) Encode() string {
 
 var (
 	address = regexp.MustCompile(`^[\w.-]+:\d+(,|$)`)
+	// listed is one entry of a list of addresses. Its host is no mere number, as that of a time is.
+	listed = regexp.MustCompile(`^(\[\S+\]|[\w.-]*[A-Za-z.][\w.-]*):\d+$`)
 	// unnamed is an invitation that has lost its prefix. No part of a host's name is that long.
 	unnamed = regexp.MustCompile(`(?i)[` + alphabet + `]{64}`)
 )
 
 // In reports whether text is meant to hold an invitation, whole or not. A HOST:PORT is none, whatever its name.
 func In(text string) bool {
+	if _, err := Parse(text); err == nil { // its checksum rules out chance
+		return true
+	}
 	return (strings.Contains(letters(text), prefix) || unnamed.MatchString(text)) && !address.MatchString(text)
+}
+
+// Split cuts a list of addresses and invitations at its commas. A message around an invitation stays whole.
+func Split(text string) []string {
+	entries := strings.Split(text, ",")
+	for i := range entries {
+		entries[i] = strings.TrimSpace(entries[i])
+	}
+	isProse := func(entry string) bool {
+		_, err := Parse(entry)
+		return !listed.MatchString(entry) && (err != nil || strings.Contains(entry, " "))
+	}
+	if In(text) && slices.ContainsFunc(entries, isProse) {
+		return []string{text}
+	}
+	return entries
 }
 
 // Parse reads the invitation in text, whatever surrounds it, and however it has been wrapped, quoted or capitalised.

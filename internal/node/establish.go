@@ -167,25 +167,41 @@ func askRules(ctx context.Context, cfg *Config, secret transport.Secret) (networ
 			<-told
 		}
 	}()
-	// An invitation's addresses may have passed to peers of other networks.
-	for unasked := slices.Clone(seeds); len(unasked) > 0; {
+	return firstFittingRules(ctx, cfg, secret, seeds)
+}
+
+// firstFittingRules passes over seeds of other networks and versions, since an address may have passed to a stranger.
+// One that cannot be understood may also be of the network that is meant, so the rest are then not awaited for ever.
+func firstFittingRules(
+	ctx context.Context, cfg *Config, secret transport.Secret, seeds []netip.AddrPort,
+) (network.Rules, error) {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	var misunderstood error
+	for unasked, asked := slices.Clone(seeds), 0; len(unasked) > 0 && asked < len(seeds); asked++ {
 		rules, from, err := greet(ctx, cfg.Conn, secret, unasked)
-		if err != nil || cfg.Invited == nil || cfg.Invited.Network == rules.ID() {
-			return rules, err
+		switch {
+		case !from.IsValid():
+			return rules, cmp.Or(misunderstood, err)
+		case err == nil && (cfg.Invited == nil || cfg.Invited.Network == rules.ID()):
+			return rules, nil
+		case err != nil && misunderstood == nil:
+			misunderstood = err
+			time.AfterFunc(seedPatience, giveUp)
 		}
 		unasked = slices.DeleteFunc(unasked, func(seed netip.AddrPort) bool { return seed == from })
 	}
-	return network.Rules{}, api.Errorf(api.ErrInvalid,
-		"cannot join: the peers at %v are of another network than the invitation; ask for a new one", seeds)
+	return network.Rules{}, cmp.Or(misunderstood, api.Errorf(api.ErrInvalid,
+		"cannot join: the peers at %v are of another network than the invitation; ask for a new one", seeds))
 }
 
-// greet returns the rules of the first seed that answers.
+// greet returns the rules of the first seed that answers. It names that seed even if it cannot understand it.
 func greet(
 	ctx context.Context, conn transport.PacketConn, secret transport.Secret, seeds []netip.AddrPort,
 ) (rules network.Rules, from netip.AddrPort, err error) {
 	welcome, err := transport.Hello(ctx, conn, secret, seeds...)
-	if errors.Is(err, transport.ErrVersion) {
-		return rules, from, fmt.Errorf("cannot join: %w\n%s", err, upgradeAdvice)
+	if other, is := errors.AsType[*transport.VersionError](err); is {
+		return rules, other.Addr, fmt.Errorf("cannot join: %w\n%s", err, upgradeAdvice)
 	} else if err != nil {
 		return rules, from, fmt.Errorf("joining %v: %w", seeds, err)
 	}
