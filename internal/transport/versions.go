@@ -80,6 +80,15 @@ func (e *Endpoint) receiveOtherVersion(p packet, from netip.AddrPort, size int) 
 	}
 }
 
+// noteUnreadCall follows up a call that did not open. A closed peer must not answer it, and so takes it at its word.
+func (e *Endpoint) noteUnreadCall(from netip.AddrPort, size int) {
+	if e.keys.secret != nil {
+		e.onOtherNetwork(from)
+	} else {
+		e.probeCaller(from, size)
+	}
+}
+
 // probeCaller follows up a call that could not be read, with no more than its size has earned.
 func (e *Endpoint) probeCaller(from netip.AddrPort, size int) {
 	if amplification*size >= wireBytes(helloBytes, from) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/invitation"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
@@ -51,5 +52,21 @@ func TestCallsFromAnotherNetworkDoNotStopATrueFounder(t *testing.T) {
 		w.Kill(stranger)
 		time.Sleep(Due)
 		w.Expect("fete", post)
+	})
+}
+
+func TestAClosedNetworksFounderThatHasLostItsFolderSaysSo(t *testing.T) {
+	InEmptyWorld(t, func(cfg *node.Config) { cfg.Closed = true }, func(_ *testing.T, w *World) {
+		founding, founder := w.Tune, w.Add()
+		invited := Must(invitation.Parse(Must(founder.Invite(w.Ctx, founder.Host.Addr().String())).Text))
+		w.Tune = func(cfg *node.Config) { cfg.Invited = &invited }
+		w.Grow(4)
+		time.Sleep(time.Minute)
+		w.ComesToShow(time.Second, founder, api.Storing)
+
+		w.Kill(founder)
+		w.Tune, founder.Disk = founding, simdisk.NewDisk()
+		w.Start(founder)
+		w.ComesToShow(10*time.Second, founder, api.Storing, "other_network", "too_few_peers")
 	})
 }
