@@ -50,7 +50,8 @@ func (a *Account) isHeldBack(
 	if deleted, err := a.wasDeleted(ctx, author, post, d); !deleted {
 		return false, err
 	}
-	found := (<-made).record                                                        // offline, a delete that is pending here decides
+	// Offline, a delete that is pending here decides.
+	found := (<-made).record
 	return (found == nil || found.Kind != posting.Post) && !a.hasMade(post.ID), nil // another request may have, meanwhile
 }
 
