@@ -33,7 +33,7 @@ func (p *tab) openKeyFile(content []byte) {
 	}
 	p.sees("#profile-fields:enabled", "")
 	if !p.holds(`document.querySelector("#key-files").open`) {
-		p.click("#key-files summary")
+		p.toggle("#key-files")
 	}
 	p.do(chromedp.SetUploadFiles(chromedp.CSS("#key-file"), []string{path}))
 }
@@ -48,7 +48,7 @@ func liveAsAnAppsKey(t *testing.T, page *tab, own, other api.Peer, parent string
 	page.sees("#key-error", "holds no unencrypted Ed25519 key")
 	page.openKeyFile(file)
 	page.sees("#own-key", key[:4]+"-"+key[4:8])
-	page.click("#profile-fields summary")
+	page.toggle("#profile-fields")
 	page.fill("#profile-payload", "0x00ff10")
 	page.picture("key-file")
 	page.fill("#username", "wren"+kb.Enter)
@@ -60,7 +60,7 @@ func liveAsAnAppsKey(t *testing.T, page *tab, own, other api.Peer, parent string
 
 	reply := `{"reply_to":"` + parent + `"}`
 	page.click("#open-compose")
-	page.click("#compose summary")
+	page.toggle("#compose")
 	page.fill("#draft-payload", reply)
 	page.fill("#draft", "a wren replies")
 	page.click("#publish")

@@ -223,6 +223,13 @@ func (p *tab) click(selector string) {
 	p.do(chromedp.Click(chromedp.CSS(selector)))
 }
 
+// toggle opens or shuts details without the pointer, under which a dialog moves until it has loaded.
+func (p *tab) toggle(details string) {
+	p.t.Helper()
+	p.sees(details+" summary", "")
+	p.holds(script(`document.querySelector(%s).click()`, details+" summary"))
+}
+
 func (p *tab) press(keys string, modifiers ...chromedp.Modifier) {
 	p.t.Helper()
 	p.do(chromedp.KeyEvent(keys, chromedp.KeyModifiers(modifiers...)))

@@ -125,7 +125,7 @@ func TestAnEmptiedDraftLeavesAnotherIdentityNoAppData(t *testing.T) {
 	peer := twoIdentities(t)
 	page := open(t, linkTo(t, peer).url)
 	page.click("#open-compose")
-	page.click("#compose summary")
+	page.toggle("#compose")
 	page.fill("#draft-payload", "my account")
 	page.fill("#draft", "x"+kb.Backspace+kb.Escape)
 	page.useIdentity("work")
@@ -156,7 +156,7 @@ func TestRemovingAnIdentitySparesOneThatHasJustTakenItsName(t *testing.T) {
 	page.click("#open-profile")
 	page.sees("#muted-section", "") // the dialog moves under the pointer until it has loaded
 	page.until(`document.querySelector("#leaving-steps button")`)
-	page.click("#leaving summary")
+	page.toggle("#leaving")
 	page.click("#leaving-steps li:last-child button")
 	page.click("#confirm")
 	<-arrived

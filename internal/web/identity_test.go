@@ -57,7 +57,7 @@ func TestASlowPeerLeavesNoStepOfThePreviousIdentityWithinReach(t *testing.T) {
 	link := linkTo(t, peer)
 	page := open(t, link.url)
 	page.click("#open-profile")
-	page.click("#leaving summary")
+	page.toggle("#leaving")
 	page.sees("#leaving-steps", "Delete all your posts")
 
 	arrived, release := link.hold("GET /v1/imports")
@@ -175,7 +175,7 @@ func TestWhatIsOpenedWhileAProfileLoadsStaysOpen(t *testing.T) {
 	arrived, release := link.hold("GET /v1/profiles")
 	page.click("#open-profile")
 	<-arrived
-	page.click("#profile-fields summary")
+	page.toggle("#profile-fields")
 	release()
 	page.sees("#profile-payload:enabled", "")
 }

@@ -192,7 +192,7 @@ func TestOnRealPeers(t *testing.T) {
 		}
 		page.click("#open-profile")
 		page.choose("#identity", "visitor")
-		page.click("#leaving summary")
+		page.toggle("#leaving")
 		page.sees("#leaving-steps", "Delete the import “old site” (1 post)")
 		page.picture("leaving")
 		page.press(kb.Escape)
