@@ -18,6 +18,12 @@ Peers that stop together go in the order in which they began, so the earliest th
 | Wait for three copies however few members are left | A network that is stopped peer by peer would take its baseline down to the last few, and need just those to start again. Under 53% of the members, only the very last copy waits. |
 | Exit with an error when it leaves with last copies | The last peers of every orderly shutdown do. It logs a warning instead. |
 
+**What failed.** An independent, model-run test found three faults in the first form.
+
+- A peer waited for ever if the only member that could copy from it had a full disk. A vote now says so. `TestAStopWaitsForNoSuccessorThatIsFull`
+- Holders that had resigned with full disks left at once, with the last copies. They now wait too. `TestAPeerThatHasResignedWaitsOnlyWithLastCopies`
+- When all were signalled at once, those that had begun to wait took the silence for a cut, and stayed for 45 s. They now count the farewells that they have heard. `TestFarewellsTellAShutdownFromACut`
+
 **Cost.** A stop can take as long as a copy, and a service manager's own limit must be lifted.
 With a range of 103 MB on real processes, the seven stops took 0, 2, 33, 4, 554, 2 and 235 s. No post was lost, and no answer was flagged afterwards.
 

@@ -24,7 +24,8 @@ func (o *Overlay) Linger(ctx context.Context, duties func() standing.Duties) {
 			return
 		}
 		// Nor does a short cut end a wait for copies.
-		if verdict == standing.InVain && last == standing.InVain && (!lastCopies || !announced[standing.Holding]) {
+		mayBeCut := lastCopies && announced[standing.Holding] && !o.mostAreStopping()
+		if verdict == standing.InVain && last == standing.InVain && !mayBeCut {
 			break
 		}
 		if reason := reasonsToRunOn[verdict]; reason != "" && !announced[verdict] {
@@ -49,11 +50,20 @@ var reasonsToRunOn = map[standing.Verdict]string{
 	standing.Holding: "this peer has one of the last copies of some posts, so it runs on until others have copied them",
 }
 
-// beginFarewell returns nil unless the peer is a member with at least some level.
+// SetFull says whether this peer lacks room for more entries, so that no stopping peer waits for it to copy.
+func (o *Overlay) SetFull(full bool) { o.footing.full.Store(full) }
+
+func (o *Overlay) mostAreStopping() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.baseline().MostAreStopping(o.now())
+}
+
+// beginFarewell returns nil unless the peer has at least some level. One that has resigned may still have last copies.
 func (o *Overlay) beginFarewell(since int64, duties standing.Duties, least standing.Level) *standing.Farewell {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if !o.own.member || o.level() < least {
+	if !o.wasMember() || o.level() < least {
 		return nil
 	}
 	return o.baseline().BeginFarewell(since, duties, o.now(), o.rng)

@@ -59,7 +59,7 @@ type Farewell struct {
 	since  int64
 	level  Level
 	duties Duties
-	// members has the voters that are in the table.
+	// members has the peers that are in the table.
 	members map[peerid.ID]bool
 	// peak is the table's, and stopping has the voters that are stopping too.
 	peak     int
@@ -87,10 +87,30 @@ func (s *State) BeginFarewell(since int64, duties Duties, now Time, rng *rand.Ra
 	}
 	c.opening = max(c.opening, quickSample)
 	level, _ := s.At(now.Elapsed)
+	members[s.self.ID] = own.live
 	return &Farewell{
 		Census: c, self: s.self, since: since, level: level, duties: duties, members: members,
 		peak: s.peak.with(s.live(), now).members, stopping: map[peerid.ID]bool{}, earlier: s.quietSinceLatestCame(),
 	}
+}
+
+// NoteFarewell notes that a member is about to stop.
+func (s *State) NoteFarewell(of Member, now Time) {
+	if st := s.find(of); st != nil {
+		st.farewellAt = now.Elapsed
+	}
+}
+
+// MostAreStopping reports whether this peer and those that have lately said farewell leave no majority.
+func (s *State) MostAreStopping(now Time) bool {
+	listed, _ := s.listed()
+	staying := 0
+	for i := range s.seats {
+		st := &s.seats[i]
+		stops := st.ID == s.self.ID || st.farewellAt != 0 && now.Elapsed-st.farewellAt < StopPatience
+		staying += btoi(st.listed && !stops)
+	}
+	return judge(staying, listed) == CutOff
 }
 
 // EndFarewell notes that the peer is no longer stopping.
@@ -149,11 +169,14 @@ func (f *Farewell) Verdict() Verdict {
 	switch {
 	case f.mustHandOn():
 		return Holding
-	case f.level != Whole:
+	case f.level != Whole || !f.members[f.self.ID]:
 		return InVain
-	default:
-		return f.verdictOnSeat()
 	}
+	verdict := f.verdictOnSeat()
+	if verdict == Spared && f.HasLastCopies() && f.others(func(v *voter) bool { return v.Full }) > 0 {
+		return InVain
+	}
+	return verdict
 }
 
 func (f *Farewell) stays(v *voter) bool { return v.heard && !f.stopping[v.ID] }
@@ -181,7 +204,7 @@ func (f *Farewell) mustHandOn() bool {
 	}
 	return judge(f.running(), f.asked) != CutOff && slices.ContainsFunc(f.duties.Copies, func(holders []peerid.ID) bool {
 		takes := func(v *voter) bool {
-			return f.stays(v) && f.members[v.ID] && v.Level != CutOff && !slices.Contains(holders, v.ID)
+			return f.stays(v) && f.members[v.ID] && v.Level != CutOff && !v.Full && !slices.Contains(holders, v.ID)
 		}
 		return f.outlasting(holders) < needed && f.others(takes) > 0
 	})

@@ -122,3 +122,39 @@ func TestWhoWaitsForItsCopyToBeTakenOver(t *testing.T) {
 		}
 	}
 }
+
+func TestAStopWaitsForNoSuccessorThatIsFull(t *testing.T) {
+	for full, want := range map[bool]Verdict{false: Holding, true: InVain} {
+		w := newWorld(t, 4, 1)
+		p, holders := w.peers[0], []peerid.ID{w.peers[1].self.ID, w.peers[2].self.ID}
+		f := p.BeginFarewell(1, Duties{Copies: [][]peerid.ID{holders}}, w.now, w.rng)
+		for _, to := range f.Next() {
+			vote := w.byID[to.ID].Vote(p.self, nil, w.now)
+			vote.Full = full && to.ID == w.peers[3].self.ID
+			f.Hear(to, vote)
+		}
+		if got := f.Verdict(); got != want {
+			t.Errorf("full %t: verdict %d", full, got)
+		}
+	}
+}
+
+func TestAPeerThatHasResignedWaitsOnlyWithLastCopies(t *testing.T) {
+	w := newWorld(t, 12, 1)
+	p := w.peers[0]
+	w.evict(p, p)
+	if last, none := w.farewell(p, 1, nil), w.farewell(p, 1); last != Holding || none != InVain {
+		t.Errorf("verdict %d with a last copy, and %d with none", last, none)
+	}
+}
+
+func TestFarewellsTellAShutdownFromACut(t *testing.T) {
+	w := newWorld(t, 12, 1)
+	p := w.peers[0]
+	for i, q := range w.peers[1:] {
+		if got := p.MostAreStopping(w.now); got != (i >= 5) {
+			t.Errorf("after %d farewells: %t", i, got)
+		}
+		p.NoteFarewell(q.self, w.now)
+	}
+}
