@@ -73,7 +73,7 @@ A peer that has only copied the post notes nothing, since it may do so after a p
 
 ## Left
 
-- Answers lack the records, unflagged, until they are restored.
+- Answers lacked the records, unflagged, until they were restored. [Most are now flagged](bug-restoring-is-unflagged.md).
 - Anybody who gets hold of such records can take their author's loans and deliver nothing.
 
 **Tests.** `TestWhatThreeSavedAfterRetiringTheRestIsFoundOnceOneOfThemMeetsThose`, `TestASideThatRetiredTheRestBringsItsProfilesAndNoDeletedPost`,

@@ -179,7 +179,7 @@ func (p *Publisher) IsSaved(ctx context.Context, home shard.Shard, record *posti
 		case say(wire.Stored) >= ring.Quorum:
 			return true, true
 		case say(wire.Redirected) >= ring.Quorum:
-			found, sure := p.Find(ctx, home, record.ID)
+			found, sure := p.FindToAdmit(ctx, home, record.ID)
 			return found != nil && found.Sum == record.Sum, sure
 		case say(wire.Wanted) >= ring.Quorum, answers == ring.Replicas:
 			return false, true

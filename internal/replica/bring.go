@@ -97,7 +97,7 @@ type broughtAnswer = quorum.Answer[wire.Brought]
 // visit asks the replicas at the beginning of a span. Their answer stops where their set does.
 func (t *tour) visit(s span) visited {
 	round := quorum.Begin(t.ctx, t.Client, s.Lo, overlay.RouteOptions{Class: transport.Repair},
-		quorum.Call(t.Client, wire.BringMethod, wire.Bring{Span: s, Visit: t.number}))
+		quorum.Call(t.Client, wire.BringMethod, wire.Bring{Span: s, Visit: t.number, Restoring: t.visits.wentOnAlone.Load()}))
 	defer round.Close()
 	v := visited{s, outcome{pending: spans{s}}}
 	for round.Next() {

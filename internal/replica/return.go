@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/async"
@@ -66,52 +65,81 @@ func (r *Replica) bringAfterReturns() {
 		if !async.Await(r.ctx, r.visits.returned) {
 			return
 		}
-		note := fromAway
+		began := r.Clock.Running()
 		if r.visits.wentOnAlone.Load() {
-			note = fromOwnSide
-		}
-		// If either update fails, the sweep still brings whatever it would drop.
-		_ = r.Store.Update(func(w store.Writer) error { return w.Put(store.Meta, []byte(metakey.Returned), note) })
-		if r.bringAll() {
+			if r.keepReturn(fromOwnSide); !r.restoreAll(began) {
+				continue
+			}
 			r.visits.wentOnAlone.Store(false)
+		}
+		if r.keepReturn(fromAway); r.bringAll(began) {
+			// If this fails, the next start makes one more tour.
 			_ = r.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, []byte(metakey.Returned)) })
 		}
 	}
 }
 
-// bringAll goes on until quorums hold all that this peer does, or they would no longer take it. It
-// reports false if it is cut short by the replica's end or by another return.
-func (r *Replica) bringAll() bool {
-	began, t, todo := r.Clock.Running(), r.newTour(), spansOf(ring.Arc{})
+// keepReturn lets the work outlast a restart. If that fails, the sweep still brings whatever it would drop.
+func (r *Replica) keepReturn(note []byte) {
+	_ = r.Store.Update(func(w store.Writer) error { return w.Put(store.Meta, []byte(metakey.Returned), note) })
+}
+
+// restoreAll goes on until all that replicas have refused is restored, however long that takes.
+// Its tours tell them meanwhile which shards to flag.
+func (r *Replica) restoreAll(began time.Duration) bool {
 	var restoring sync.WaitGroup
 	defer restoring.Wait()
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	toRestore := r.visits.wentOnAlone.Load()
-	var restored atomic.Bool
-	restored.Store(!toRestore)
+	restored := async.NewSignal()
+	t, all, begun := r.newTour(), spansOf(ring.Arc{}), false
+	return r.repeatPasses(began, restored, func(merged bool) bool {
+		shown := t.pass(all)
+		if len(shown.pending) == 0 || begun {
+			t = r.newTour()
+		}
+		if merged && !begun {
+			begun = true
+			restoring.Go(func() {
+				r.restore(ctx, all.minus(shown.held...))
+				restored.Raise()
+			})
+		}
+		return false
+	})
+}
+
+// bringAll goes on until quorums hold all that this peer does, or they would no longer take it.
+func (r *Replica) bringAll(began time.Duration) bool {
+	t, todo := r.newTour(), spansOf(ring.Arc{})
+	return r.repeatPasses(began, nil, func(merged bool) bool {
+		shown := t.pass(todo)
+		if !merged {
+			return false
+		}
+		if todo = todo.minus(shown.held...); len(shown.pending) == 0 {
+			t = r.newTour() // others may yet bear out what was refused
+		}
+		return len(todo) == 0 || r.Clock.Running()-began > standing.LostAfter
+	})
+}
+
+// repeatPasses makes them ever more seldom, until one is the last or done is raised. It reports false if it is
+// cut short by the replica's end or by another return.
+func (r *Replica) repeatPasses(began time.Duration, done async.Signal, pass func(merged bool) (last bool)) bool {
 	for len(r.visits.returned) == 0 {
-		since, shown := r.Clock.Running()-began, t.pass(todo)
+		since := r.Clock.Running() - began
+		if pass(since > mergeTime) {
+			return len(r.visits.returned) == 0
+		}
 		if since <= mergeTime {
 			r.forgetLanes()
-		} else {
-			if todo = todo.minus(shown.held...); len(todo) == 0 && restored.Load() || since > standing.LostAfter {
-				return true
-			}
-			if refused := todo; toRestore {
-				toRestore = false
-				restoring.Go(func() {
-					r.restore(ctx, refused)
-					restored.Store(true)
-				})
-			}
-			if len(shown.pending) == 0 {
-				t = r.newTour() // others may yet bear out what was refused
-			}
 		}
 		select {
 		case <-r.ctx.Done():
 			return false
+		case <-done:
+			return r.ctx.Err() == nil && len(r.visits.returned) == 0
 		case <-r.visits.returned:
 			r.visits.returned.Raise()
 		case <-time.After(min(max(since/16, firstPause), sweepEvery)):

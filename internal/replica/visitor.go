@@ -49,6 +49,8 @@ func (v *visitor) run(ctx context.Context, result *visit) {
 	}
 	if err != nil {
 		v.Log.Debug("comparing with a visitor failed", "peer", v.peer, "error", err)
+	} else {
+		v.visits.awaited.compared(v.peer.ID, v.span, v.lacking)
 	}
 	if v.visits.close(result, v.lacking, err); v.unflag != nil {
 		async.Sleep(v.ctx, lease.Term) // by then the fellows have it too, or the visitor has tried again

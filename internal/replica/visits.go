@@ -56,8 +56,9 @@ type visits struct {
 	begun chan func()
 	// returned says that this peer has visits of its own to make.
 	returned async.Signal
-	// wentOnAlone says that it comes from a side that had started over.
+	// wentOnAlone says that it comes from a side that had started over, and has yet to restore what that saved.
 	wentOnAlone atomic.Bool
+	awaited     awaited
 
 	mu  sync.Mutex
 	all map[visitKey]*visit
@@ -68,6 +69,7 @@ type visits struct {
 
 func (r *Replica) startVisits() {
 	r.visits.begun, r.visits.returned, r.visits.all = make(chan func()), make(chan struct{}, 1), map[visitKey]*visit{}
+	r.visits.awaited.by = map[peerid.ID]promise{}
 	wire.BringMethod.Handle(r.Endpoint, r.serveBring)
 	wire.LostMethod.Handle(r.Endpoint, r.serveLost)
 	r.workers.Go(r.bringAfterReturns)
@@ -186,6 +188,7 @@ func (r *Replica) upToMember(s span, set lease.Set) span {
 }
 
 func (r *Replica) serveBring(ctx context.Context, from peerid.Peer, request wire.Request[wire.Bring]) (wire.Reply[wire.Brought], error) {
+	r.visits.awaited.hear(from.ID, request.Body.Restoring && r.lists(from))
 	asked := request.Body.Span
 	role := r.RoleAt(asked.Lo)
 	if !role.Reads || asked.Lo > asked.Hi {

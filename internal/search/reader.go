@@ -91,17 +91,33 @@ func (r *Reader) Closed() bool { return r.ctx.Err() != nil }
 // Find returns the newest version of one record in a term's shards, or nil. sure says that a quorum answered.
 // On a slow link it takes longer than a search.
 func (r *Reader) Find(ctx context.Context, home shard.Shard, id posting.ID) (found *posting.Record, sure bool) {
-	ctx, cancel := r.patiently(ctx, stride{})
+	return r.scanOfOne(home, id).findPatiently(ctx, id)
+}
+
+// FindToAdmit is Find for a replica that rules on an admission. It can be sure of a shard that is being restored.
+func (r *Reader) FindToAdmit(ctx context.Context, home shard.Shard, id posting.ID) (found *posting.Record, sure bool) {
+	s := r.scanOfOne(home, id)
+	s.admitting = true
+	return s.findPatiently(ctx, id)
+}
+
+func (s *scan) findPatiently(ctx context.Context, id posting.ID) (found *posting.Record, sure bool) {
+	ctx, cancel := s.patiently(ctx, stride{})
 	defer cancel()
-	found, covered := r.find(ctx, home, id)
-	return found, covered.whole()
+	covered := s.run(ctx)
+	return s.pool.version(id), covered.whole()
 }
 
 func (r *Reader) find(ctx context.Context, home shard.Shard, id posting.ID) (*posting.Record, coverage) {
-	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
-	s := &scan{Reader: r, home: home, pool: r.newPool(home, everything, id, id), want: 1, proofs: true, giveUp: r.stuckAt(time.Now())}
+	s := r.scanOfOne(home, id)
 	covered := s.run(ctx)
 	return s.pool.version(id), covered
+}
+
+func (r *Reader) scanOfOne(home shard.Shard, id posting.ID) *scan {
+	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
+	pool := r.newPool(home, everything, id, id)
+	return &scan{Reader: r, home: home, pool: pool, want: 1, proofs: true, giveUp: r.stuckAt(time.Now())}
 }
 
 func limitOf(request api.Request) (int, error) {

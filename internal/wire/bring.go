@@ -25,6 +25,8 @@ type Bring struct {
 	Span Span `cbor:"1,keyasint,omitzero"`
 	// Visit is a random number. Another calls for a new comparison.
 	Visit uint32 `cbor:"2,keyasint,omitzero"`
+	// Restoring says that the caller will write anew what the replica lacks and may not take.
+	Restoring bool `cbor:"3,keyasint,omitzero"`
 }
 
 // Brought is a replica's answer to a Bring.

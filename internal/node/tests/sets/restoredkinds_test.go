@@ -135,6 +135,20 @@ func TestDeletesAndCardsAreRestoredThoughTheirAuthorsShardsNeedNothing(t *testin
 	})
 }
 
+// expectPerson checks the bios of those with a username, under each of its beginnings.
+func (s *secession) expectPerson(name string, bios ...string) {
+	for n := 2; n <= len(name); n++ {
+		answer := Must(s.rest[n].People(s.Ctx, api.Request{Query: name[:n]}))
+		var found []string
+		for _, person := range answer.Results {
+			found = append(found, person.Bio)
+		}
+		if answer.Partial || !slices.Equal(found, bios) {
+			s.T.Errorf("%s finds %q; partial %v", name[:n], found, answer.Partial)
+		}
+	}
+}
+
 func TestTheNewestProfileIsRestoredToItsNamesAndItsFormerNames(t *testing.T) {
 	inSecession(t, func(s *secession) {
 		people := Numbered("person", 8)
@@ -149,7 +163,9 @@ func TestTheNewestProfileIsRestoredToItsNamesAndItsFormerNames(t *testing.T) {
 			s.Drain(s.writer)
 		}
 		// The leftovers under this name come last among what has to be restored.
-		far := slices.DeleteFunc(Numbered("x", 100), func(name string) bool { return !s.isFar(shard.Prefix(name).Shard) })
+		far := slices.DeleteFunc(Numbered("x", 100), func(name string) bool {
+			return overlap(holdersAmong(s.Peers, shard.Prefix(name).Shard), s.side[2:])
+		})
 		last := slices.MaxFunc(far, func(a, b string) int {
 			return cmp.Compare(shard.Prefix(a).Shard.Home, shard.Prefix(b).Shard.Home)
 		})
@@ -161,14 +177,8 @@ func TestTheNewestProfileIsRestoredToItsNamesAndItsFormerNames(t *testing.T) {
 		s.meetAfterARestart()
 		time.Sleep(restoringTime)
 		for i := range people {
-			for suffix, want := range map[string]int{"egret": 0, "heron": 1} {
-				name := string(rune('a'+i)) + suffix
-				answer := Must(s.rest[0].People(s.Ctx, api.Request{Query: name}))
-				found := slices.DeleteFunc(answer.Results, func(p api.Profile) bool { return p.Username != name })
-				if answer.Partial || len(found) != want || want == 1 && found[0].Bio != "wades" {
-					s.T.Errorf("%s finds %d people, or a stale one; partial %v", name, len(found), answer.Partial)
-				}
-			}
+			s.expectPerson(string(rune('a'+i)) + "egret")
+			s.expectPerson(string(rune('a'+i))+"heron", "wades")
 		}
 	})
 }

@@ -1,0 +1,73 @@
+package sets_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+)
+
+// searchWhileRestoring returns an error if a whole answer lacks a post once the sides have had time to meet.
+func (s *secession) searchWhileRestoring() error {
+	key, posts := s.saveAPage()
+	s.meet()
+	time.Sleep(time.Minute)
+	queries := []string{"west", "from:" + key}
+	for began := time.Now(); time.Since(began) < restoringTime-time.Minute; time.Sleep(2 * time.Second) {
+		if s.WrongAnswers(s.rest[0], queries, len(posts)) > 0 {
+			return fmt.Errorf("a whole answer lacks posts after %v", time.Since(began))
+		}
+	}
+	for _, query := range queries {
+		s.Expect(query, posts...)
+	}
+	return nil
+}
+
+func TestAnswersAreFlaggedUntilTheirPostsAreRestored(t *testing.T) {
+	inSecession(t, func(s *secession) {
+		if err := s.searchWhileRestoring(); err != nil {
+			s.T.Fatal(err)
+		}
+	})
+}
+
+// One that is left of a side cannot be told from a liar who wants a shard flagged.
+func TestKnownBugWhatOneMemberRestoresIsLackingWithNoFlag(t *testing.T) {
+	inSecession(t, func(s *secession) {
+		s.crashes = 2
+		knownbug.Always(s.T, s.searchWhileRestoring)
+	})
+}
+
+// saveAPage has the side save a page of posts whose shards are all far from it.
+func (s *secession) saveAPage() (key string, posts []api.Receipt) {
+	author := s.author(s.livesFar)
+	s.part()
+	for i := range api.DefaultLimit {
+		posts = append(posts, s.Save(s.writer, api.Draft{Text: "west" + MarksFor(i), As: author.Name}))
+	}
+	return author.Key, posts
+}
+
+func TestRestoringGoesOnAfterADay(t *testing.T) {
+	inSecession(t, func(s *secession) {
+		_, posts := s.saveAPage()
+		s.noLoans.Store(true)
+		s.meet()
+		if time.Sleep(3 * time.Minute); len(Must(s.rest[0].Search(s.Ctx, api.Request{Query: "west"})).Results) > 0 {
+			s.T.Fatal("the posts need no restoring")
+		}
+		for range 3 { // a day at once would pass for an absence
+			s.RunFor(9 * time.Hour)
+			time.Sleep(2 * Due)
+		}
+		time.Sleep(10 * time.Minute) // the longest pause between two tours
+		s.noLoans.Store(false)
+		time.Sleep(3 * time.Minute)
+		s.Expect("west", posts...)
+	})
+}
