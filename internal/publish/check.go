@@ -34,8 +34,7 @@ type check struct {
 
 // noteSite follows a round that has saved the record.
 func (w *writing) noteSite(round *quorum.Round[wire.Written]) {
-	// No offer can tell whether a replica has a record among ties. A card is written again by its author's replicas.
-	if w.write.Shard.IsTied() || w.subject.Kind == posting.Card {
+	if w.record.Kind == posting.Card { // its author's device looks for it, along with a post
 		return
 	}
 	site := recheck.Site{Shard: w.write.Shard, Hinted: w.write.Hinted}

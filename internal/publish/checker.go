@@ -22,6 +22,8 @@ const (
 	maxChecks, maxLooks = 8, 16
 	// longestNap bounds a sleep until some date, since timers do not count a suspend.
 	longestNap = time.Minute
+	// offlinePause follows a look that does not count.
+	offlinePause = 2 * time.Second
 )
 
 // checker looks for the records that this peer has saved, as their plans say, and mends what it misses.
@@ -69,7 +71,7 @@ func (k *checker) awaitNext(ctx context.Context) (next appointment, due bool) {
 	var alarm <-chan time.Time
 	if found {
 		wait := time.UnixMicro(next.due).Sub(k.publisher.Verifier.Now())
-		if wait <= 0 {
+		if wait <= 0 || wait > recheck.LongestWait+k.publisher.Rules.Period {
 			return next, true
 		}
 		alarm = time.After(min(wait, longestNap))
@@ -106,7 +108,11 @@ func (k *checker) keep(ctx context.Context, a appointment) error {
 // attend looks, mends, and moves a check on. It reports whether another look is due.
 func (k *checker) attend(ctx context.Context, c *check, record *posting.Record) (more bool) {
 	p := k.publisher
-	findings, outcome := k.lookAtAll(ctx, record, &c.Plan), unmended
+	findings, outcome := k.lookAtAll(ctx, record, c), unmended
+	// Counting a look that is made offline could put the next off by the clock's error.
+	for !recheck.Answered(findings) && !p.Clock.Confirmed() && async.Sleep(ctx, offlinePause) {
+		findings = k.lookAtAll(ctx, record, c)
+	}
 	if slices.Contains(slices.Collect(maps.Values(findings)), recheck.Lacking) {
 		outcome = p.mend(ctx, c, record, findings)
 	}

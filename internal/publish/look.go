@@ -45,9 +45,9 @@ func (w *writing) noteSaving(round *quorum.Round[wire.Written]) {
 }
 
 // lookAtAll waits behind every write that is in line for upload.
-func (k *checker) lookAtAll(ctx context.Context, record *posting.Record, plan *recheck.Plan) map[int]recheck.Finding {
+func (k *checker) lookAtAll(ctx context.Context, record *posting.Record, c *check) map[int]recheck.Finding {
 	findings := map[int]recheck.Finding{}
-	for sites := range slices.Chunk(plan.Pick(), maxLooks) {
+	for sites := range slices.Chunk(c.Plan.Pick(c.ageAt(k.publisher.Verifier.Now())), maxLooks) {
 		if !k.publisher.awaitTurn(ctx, time.Now().Add(time.Hour), len(sites)*offerBytes) {
 			break
 		}
@@ -55,7 +55,8 @@ func (k *checker) lookAtAll(ctx context.Context, record *posting.Record, plan *r
 		var mu sync.Mutex
 		for _, i := range sites {
 			looks.Go(func() {
-				finding := k.lookAt(ctx, record, plan.Sites[i])
+				site := c.Plan.Sites[i]
+				finding := k.lookAt(ctx, recordFor(site.Shard, record), site)
 				mu.Lock()
 				defer mu.Unlock()
 				findings[i] = finding
@@ -79,17 +80,44 @@ func (k *checker) replicasOf(ctx context.Context, site recheck.Site) lease.Set {
 	return route.Peers[:min(len(route.Peers), ring.Replicas)]
 }
 
-// lookAt asks a site's replicas that have not vouched for it, one after another.
+// lookAt finds out whether a site has a record, and readers are still led there.
 func (k *checker) lookAt(ctx context.Context, record *posting.Record, site recheck.Site) recheck.Finding {
 	key := savingKey{record.Sum, site.Shard}
 	saved, known := k.savings.Get(key)
 	if k.savings.Remove(key); saved.fourth {
 		return recheck.Held
 	}
-	if !known {
-		saved.replicas = k.replicasOf(ctx, site)
+	if site.Shard.IsTied() { // no offer can tell whether a replica has a record among ties
+		return k.search(ctx, record, site, recheck.Unanswered)
 	}
-	replicas := slices.Clone(saved.replicas)
+	if known {
+		return k.poll(ctx, record, site, slices.Clone(saved.replicas))
+	}
+	finding := k.poll(ctx, record, site, k.replicasOf(ctx, site))
+	// A hot term's home could not bear all its writers, so the replicas of a hinted lane confirm the way there.
+	if finding == recheck.Held && !site.Shard.IsHome() && !site.Hinted {
+		return k.search(ctx, record, site, recheck.Lacking) // a loss often leaves the home flagged for a day
+	}
+	return finding
+}
+
+// search looks for a record as a reader does, from the site's home.
+func (k *checker) search(
+	ctx context.Context, record *posting.Record, site recheck.Site, ifUnsure recheck.Finding,
+) recheck.Finding {
+	switch found, sure := k.publisher.Find(ctx, shard.Shard{Home: site.Shard.Home}, record.ID); {
+	case found != nil && found.Sum == record.Sum:
+		return recheck.Held
+	case sure:
+		return recheck.Lacking
+	}
+	return ifUnsure
+}
+
+// poll asks a site's replicas that have not vouched for it, one after another.
+func (k *checker) poll(
+	ctx context.Context, record *posting.Record, site recheck.Site, replicas lease.Set,
+) recheck.Finding {
 	request := wire.Request[wire.Offer]{
 		Named: replicas.Name(),
 		Body:  wire.Offer{Shard: site.Shard, Record: wire.RefOf(record.ID, record.Sum), Hinted: site.Hinted, Insists: true},

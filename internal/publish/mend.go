@@ -3,7 +3,9 @@ package publish
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,9 +38,11 @@ func (p *Publisher) mend(ctx context.Context, c *check, record *posting.Record, 
 		return unmended
 	}
 	asked := j.ask(record, p.period(), nil)
-	if asked.superseded() {
+	if asked.superseded() || lacked(asked.err) && p.isDeletedAt(ctx, c.Plan.Sites, record) {
 		return superseded
 	}
+	found = maps.Clone(found)
+	maps.DeleteFunc(found, func(i int, f recheck.Finding) bool { return f == recheck.Held && c.Plan.IsCard(i) })
 	lacking := recheck.ToMend(found, j.deletableElsewhere())
 	if len(lacking) == 0 {
 		return unmended
@@ -62,16 +66,36 @@ func (p *Publisher) mend(ctx context.Context, c *check, record *posting.Record, 
 	return unmended
 }
 
-// writeAgain makes one try at a site, and notes where that has led. A hinted way is sought anew.
-func (j *job) writeAgain(site *recheck.Site, pass wire.Pass) {
-	d := &delivery{term: shard.Term{Shard: site.Shard}, class: bulk}
-	if site.Hinted {
-		d.term.Shard = shard.Shard{Home: site.Shard.Home}
+// isDeletedAt reports whether any of a post's terms has its tombstone. A copy of this folder may have made one.
+func (p *Publisher) isDeletedAt(ctx context.Context, sites []recheck.Site, record *posting.Record) bool {
+	if record.Kind != posting.Post {
+		return false
 	}
-	j.tryOnce(d, j.record, pass)
+	var deleted atomic.Bool
+	var reads errgroup.Group
+	reads.SetLimit(maxLooks)
+	for _, site := range sites {
+		reads.Go(func() error {
+			if found, _ := p.Find(ctx, shard.Shard{Home: site.Shard.Home}, record.ID); found != nil && rivals(record, found) {
+				deleted.Store(true)
+			}
+			return nil
+		})
+	}
+	_ = reads.Wait() // none fails
+	return deleted.Load()
+}
+
+// writeAgain makes one try from a site's home, which may no longer lead there, and notes where the record has gone.
+func (j *job) writeAgain(site *recheck.Site, pass wire.Pass) {
+	j.tryOnce(&delivery{term: shard.Term{Shard: shard.Shard{Home: site.Shard.Home}}, class: bulk}, j.record, pass)
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if i := slices.IndexFunc(j.sites, func(s recheck.Site) bool { return s.Shard.Home == site.Shard.Home }); i >= 0 {
+	i := slices.IndexFunc(j.sites, func(s recheck.Site) bool { return s.Shard == site.Shard })
+	if i < 0 {
+		i = slices.IndexFunc(j.sites, func(s recheck.Site) bool { return s.Shard.Home == site.Shard.Home })
+	}
+	if i >= 0 {
 		site.Shard, site.Hinted, site.Vouchers = j.sites[i].Shard, j.sites[i].Hinted, j.sites[i].Vouchers
 	}
 }

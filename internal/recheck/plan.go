@@ -1,7 +1,7 @@
 // Package recheck decides when a device looks for a record that it has saved, and on which shards. It does no I/O.
 //
 // Those who acknowledged the record may have been liars, and their disks may go back. So every shard gets one look
-// before the record is due, and a few get another after a minute, an hour and a day.
+// before the record is due, a few get another after a minute, and all do after an hour and a day.
 package recheck
 
 import (
@@ -15,11 +15,13 @@ import (
 
 const (
 	// firstLook leaves honest replicas time to copy the record from each other.
-	firstLook, secondLook, lastLook = 4 * time.Second, time.Minute, 24 * time.Hour
+	firstLook, secondLook, thirdLook, lastLook = 4 * time.Second, time.Minute, time.Hour, 24 * time.Hour
 	// firstPause comes before the next look at a shard that has not confirmed the record. It doubles, up to a day.
 	firstPause = 2 * time.Second
-	// sampled is the number of shards in each later look.
+	// sampled is the number of shards in the look after a minute.
 	sampled = 2
+	// LongestWait exceeds any between two looks. A look that seems further off was planned by a wrong clock.
+	LongestWait = 2 * lastLook
 )
 
 // Site is a shard on which a record was saved.
@@ -49,17 +51,28 @@ type Plan struct {
 // NewPlan returns the plan for a record that has just been saved on one site or more.
 func NewPlan(sites []Site) Plan { return Plan{Sites: sites, Due: firstLook} }
 
-// Pick returns the sites to look at: a sample, or those that are not confirmed and one that may bear witness for them.
-func (p *Plan) Pick() (sites []int) {
+// IsCard reports whether a site is that of the card of a post's author. It outlasts a delete, so it is no witness.
+func (p *Plan) IsCard(site int) bool {
+	holdsPosts := func(s Site) bool { return s.Shard.Content() == shard.Posts }
+	return p.Sites[site].Shard.Content() == shard.People && slices.ContainsFunc(p.Sites, holdsPosts)
+}
+
+// Pick returns the sites to look at: all, a sample, or the unconfirmed and one that may bear witness for them.
+func (p *Plan) Pick(age time.Duration) (sites []int) {
+	// A look that is late, or one of those at unconfirmed sites, stands for the looks that have fallen due.
+	last := p.Due - max(p.Pause, 1)
+	all := last < thirdLook && age >= thirdLook || last < lastLook && age >= lastLook
 	for i, site := range p.Sites {
-		if !site.Confirmed {
+		if all || !site.Confirmed {
 			sites = append(sites, i)
 		}
 	}
-	for want := min(max(len(sites)+1, sampled), len(p.Sites)); len(sites) < want; p.Turn = (p.Turn + 1) % len(p.Sites) {
-		if p.Sites[p.Turn].Confirmed {
+	want := max(len(sites)+1, sampled)
+	for n := 0; n < len(p.Sites) && len(sites) < want; n++ {
+		if !slices.Contains(sites, p.Turn) && !p.IsCard(p.Turn) {
 			sites = append(sites, p.Turn)
 		}
+		p.Turn = (p.Turn + 1) % len(p.Sites)
 	}
 	return sites
 }
@@ -80,6 +93,11 @@ func ToMend(findings map[int]Finding, deletableElsewhere bool) (sites []int) {
 	return sites
 }
 
+// Answered reports whether a look has had any answer.
+func Answered(findings map[int]Finding) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(findings)), func(f Finding) bool { return f != Unanswered })
+}
+
 // Note takes in the findings of a look that ended at some age, by site. It reports whether another look is due.
 func (p *Plan) Note(findings map[int]Finding, age time.Duration) (more bool) {
 	lost := false
@@ -93,12 +111,12 @@ func (p *Plan) Note(findings map[int]Finding, age time.Duration) (more bool) {
 		}
 	}
 	if slices.ContainsFunc(p.Sites, func(s Site) bool { return !s.Confirmed }) {
-		p.Pause = max(2*p.Pause, firstPause)
+		p.Pause = min(max(2*p.Pause, firstPause), lastLook)
 		p.Due = age + p.Pause
-		return p.Pause < lastLook
+		return p.Pause < lastLook || !Answered(findings) // a device that is offline has not looked
 	}
 	p.Pause = 0
-	for _, p.Due = range []time.Duration{secondLook, time.Hour, lastLook} {
+	for _, p.Due = range []time.Duration{secondLook, thirdLook, lastLook} {
 		if p.Due > age {
 			return true
 		}

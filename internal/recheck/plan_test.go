@@ -11,7 +11,7 @@ import (
 func looks(finding func(site int, age time.Duration) Finding) (transcript []string) {
 	plan := NewPlan(make([]Site, 5))
 	for more := true; more; {
-		sites, findings := plan.Pick(), map[int]Finding{}
+		sites, findings := plan.Pick(plan.Due), map[int]Finding{}
 		for _, site := range sites {
 			findings[site] = finding(site, plan.Due)
 		}
@@ -22,20 +22,20 @@ func looks(finding func(site int, age time.Duration) Finding) (transcript []stri
 }
 
 func TestWhenAndWhereARecordIsLookedFor(t *testing.T) {
-	const all = "4s [0 1 2 3 4]"
+	const all, hour, day = "4s [0 1 2 3 4]", "1h0m0s [0 1 2 3 4]", "24h0m0s [0 1 2 3 4]"
 	for name, c := range map[string]struct {
 		site        int
 		from, until time.Duration
 		finding     Finding
 		want        []string
 	}{
-		"nothing is amiss": {want: []string{all, "1m0s [0 1]", "1h0m0s [2 3]", "24h0m0s [4 0]"}},
+		"nothing is amiss": {want: []string{all, "1m0s [0 1]", hour, day}},
 		"a site never had it": {3, 0, 7 * time.Second, Lacking,
-			[]string{all, "6s [3 0]", "10s [3 1]", "1m0s [2 3]", "1h0m0s [4 0]", "24h0m0s [1 2]"}},
-		"a site has lost it": {2, time.Hour, time.Hour + time.Second, Lacking,
-			[]string{all, "1m0s [0 1]", "1h0m0s [2 3]", "1h0m2s [0 1 2 4 3]", "24h0m0s [4 0]"}},
+			[]string{all, "6s [3 0]", "10s [3 1]", "1m0s [2 3]", hour, day}},
+		"a site has lost it": {0, time.Minute, time.Minute + time.Second, Lacking,
+			[]string{all, "1m0s [0 1]", "1m2s [0 2 3 4 1]", hour, day}},
 		"a site is silent": {2, time.Hour, time.Hour + time.Second, Unanswered,
-			[]string{all, "1m0s [0 1]", "1h0m0s [2 3]", "1h0m2s [2 4]", "24h0m0s [0 1]"}},
+			[]string{all, "1m0s [0 1]", hour, "1h0m2s [2 3]", day}},
 	} {
 		got := looks(func(site int, age time.Duration) Finding {
 			if site == c.site && age >= c.from && age < c.until {
@@ -53,6 +53,30 @@ func TestASiteThatNeverConfirmsCostsFewLooks(t *testing.T) {
 	if got := looks(func(int, time.Duration) Finding { return Lacking }); len(got) != 17 {
 		t.Errorf("%d looks: %q", len(got), got)
 	}
+}
+
+func TestADeviceThatWasAwayForDaysLooksAtEverySite(t *testing.T) {
+	const away = 10 * 24 * time.Hour
+	for _, runs := range []bool{false, true} {
+		plan := NewPlan(make([]Site, 3))
+		plan.Note(map[int]Finding{0: Held, 1: Held, 2: Held}, plan.Due)
+		for runs && plan.Due < away {
+			if !plan.Note(unanswered(plan.Pick(plan.Due)), plan.Due) {
+				t.Fatalf("it gives up offline, before %v", plan.Due)
+			}
+		}
+		if got := plan.Pick(away); len(got) != 3 {
+			t.Errorf("running %v, it looks at %v", runs, got)
+		}
+	}
+}
+
+func unanswered(sites []int) map[int]Finding {
+	findings := map[int]Finding{}
+	for _, site := range sites {
+		findings[site] = Unanswered
+	}
+	return findings
 }
 
 func TestWhatAnotherDeviceMayHaveDeletedIsMendedOnlyIfSomeSiteHasIt(t *testing.T) {

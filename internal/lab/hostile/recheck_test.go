@@ -12,6 +12,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
@@ -199,7 +200,7 @@ func TestALookBringsBackNoPostThatAnotherDeviceHasDeleted(t *testing.T) {
 	}
 }
 
-// The look after an hour samples two of its words, and not the author's shard.
+// Only the author's card is left, which is no witness.
 func TestALateLookBringsBackNoPostWhoseDeleteWasLostWithIt(t *testing.T) {
 	simulate(t, 5, func(w *world) {
 		w.start()
@@ -266,5 +267,77 @@ func TestAMendThatTakesASlotHasNoPostRefused(t *testing.T) {
 		time.Sleep(w.rules.Period + due)
 		slices.Reverse(posts)
 		w.expect(posts)
+	})
+}
+
+func TestAPostWhoseHandoverIsLostIsPutBackWhereReadersLook(t *testing.T) {
+	for name, childToo := range map[string]bool{"with the child": true, "alone": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 12, func(w *world) {
+				at := time.Now().Add(-time.Hour)
+				id := posting.FirstAt(posting.OrderAt(at))
+				loseHome := w.snapshot(wordShard())
+				child := w.plantHandover(wordShard(), id, shard.LaneDepth)
+				loseChild := w.snapshot(child)
+				w.start()
+				saved := w.saveAt(at, word)
+				time.Sleep(3 * due)
+				if len(w.entries(w.replicas(child)[0], child)) == 0 {
+					w.Fatal("the post is not in the child")
+				}
+				if loseHome(); childToo {
+					loseChild()
+				}
+				time.Sleep(time.Minute)
+				w.expect([]string{saved})
+			})
+		})
+	}
+}
+
+// The writer takes its identity for unshared, so the other device stands for a copy of its folder.
+func TestALookBringsBackNoPostWhoseTombstoneAnyShardHas(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.start()
+		unshared := append(w.writer.Key.Seed(), 0)
+		w.check(w.writer.store.Update(func(tx store.Writer) error {
+			return tx.Put(store.Identities, []byte(api.DefaultIdentity), unshared)
+		}))
+		w.restartWriterAfter(0)
+		time.Sleep(due)
+		must(w.reader.CreateIdentity(w.ctx, "same", node.SecretOf(w.writer.Key)))
+		loseAllButOne := w.snapshot(w.writersShard(), wordShard())
+		id := must(w.writer.Publish(w.ctx, api.Draft{Text: word + " two"})).ID
+		time.Sleep(due)
+		must(w.reader.Delete(w.ctx, id, "same"))
+		time.Sleep(3 * due)
+		w.reader.host.Unplug()
+		loseAllButOne()
+		time.Sleep(2 * time.Minute)
+		w.expectStored(nil)
+	})
+}
+
+func TestALossInAnyOneShardOfALongPostIsMended(t *testing.T) {
+	simulate(t, 5, func(w *world) {
+		w.start()
+		var texts []string
+		lost := []shard.Shard{shard.CardOf(w.writer.author().Tag()).Shard}
+		for i := range 5 {
+			texts = append(texts, fmt.Sprintf("lost%d one two three four five six seven eight nine ten eleven", i))
+			lost = append(lost, shard.Word(fmt.Sprint("lost", i)).Shard)
+		}
+		lose := w.snapshot(lost...)
+		for _, text := range texts {
+			must(w.writer.Publish(w.ctx, api.Draft{Text: text}))
+		}
+		time.Sleep(2 * time.Minute)
+		lose()
+		time.Sleep(time.Hour)
+		for i, s := range lost {
+			if len(w.entries(w.members[0], s)) != 1 {
+				w.Errorf("shard %d is not mended", i)
+			}
+		}
 	})
 }
