@@ -164,7 +164,7 @@ func (j *job) readyProfile() error {
 		return errNeedless
 	}
 	version, base := j.versionOf(&j.task, profile), &posting.Record{}
-	if j.Keeps != 0 || j.isOfDoubtfulAge() {
+	if j.leaves() != 0 || j.isOfDoubtfulAge() {
 		newest, err := j.newestProfile(profile.Author, current)
 		if err != nil {
 			return err
@@ -176,7 +176,7 @@ func (j *job) readyProfile() error {
 			return err
 		}
 	}
-	rebased, err := j.applied(profile, j.Keeps, base, version)
+	rebased, err := j.applied(profile, j.leaves(), base, version)
 	switch {
 	case err != nil:
 		return err
@@ -256,7 +256,7 @@ func (j *job) withEarlierEdits(newest, edit *posting.Record) (*posting.Record, e
 		earlier := byAge(one, pendingProfile{task: j.task, profile: edit}) < 0
 		follows := len(j.takenIn) > 0 || j.versionOf(&one.task, one.profile) > newest.Version
 		if version := one.profile.Version; err == nil && earlier && follows {
-			base, err = j.applied(one.profile, one.Keeps, base, version)
+			base, err = j.applied(one.profile, one.leaves(), base, version)
 			j.takenIn = append(j.takenIn, version)
 		}
 	}
@@ -324,12 +324,12 @@ func (p *Publisher) foreseen(profile *posting.Record, keeps Fields) api.ProfileD
 		case one.profile.Sum == profile.Sum && (one.Sent || replaced):
 			return draftOf(profile)
 		case one.profile.Sum == profile.Sum:
-			return merge(draftOf(profile), one.Keeps, draft)
+			return merge(draftOf(profile), one.leaves(), draft)
 		case replaced:
 		case one.Sent:
 			draft = draftOf(one.profile)
 		default:
-			draft = merge(draftOf(one.profile), one.Keeps, draft)
+			draft = merge(draftOf(one.profile), one.leaves(), draft)
 		}
 	}
 	if draft.Username == "" {

@@ -58,7 +58,7 @@ func (p *Publisher) Pending() ([]api.PendingWrite, error) {
 		write := describe(t, record)
 		write.ID, write.Waiting = pendingID(key, t, record), cmp.Or(waits[string(key)], write.Waiting)
 		write.Held = cmp.Or(holds[string(key)], write.Held)
-		writes, records, keeps = append(writes, write), append(records, record), append(keeps, t.Keeps)
+		writes, records, keeps = append(writes, write), append(records, record), append(keeps, t.leaves())
 		return true
 	})
 	anyHeld := slices.ContainsFunc(writes, func(w api.PendingWrite) bool { return w.Waiting == api.ForConfirmation })

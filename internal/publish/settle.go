@@ -47,6 +47,14 @@ func (j *job) saveSent() error {
 	return nil
 }
 
+// leaves returns the fields that a profile takes from the version before it. Only one that was signed here has any.
+func (t *task) leaves() Fields {
+	if t.Rank == 0 {
+		return t.Keeps
+	}
+	return t.Keeps | t.Caution.Settled
+}
+
 // settlement has, by their keys in the outbox, the fields in which profiles have no more say.
 type settlement map[string]Fields
 

@@ -290,3 +290,29 @@ func TestASavedProfileHasTheVersionThatWentOut(t *testing.T) {
 		}
 	})
 }
+
+func TestAConfirmedEditLeavesAFieldThatItsDeviceHasSinceCleared(t *testing.T) {
+	for name, change := range map[string]api.ProfileChange{
+		"edit":  {DisplayName: new("Grey"), Bio: new("regret")},
+		"whole": api.ProfileDraft{Username: "stork", DisplayName: "Grey", Bio: "regret"}.Change(),
+	} {
+		t.Run(name, func(t *testing.T) {
+			withProfile(t, func(w *World, phone, laptop *Peer, key string) {
+				Offline(phone, true)
+				Must(phone.ChangeProfile(w.Ctx, change))
+				Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Username: new("stork")}))
+				time.Sleep(Due)
+				Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("")}))
+				Offline(phone, false)
+				w.ExpectHeld(phone, api.ByProfile)
+				held := Must(phone.Pending(w.Ctx))[0]
+				if held.Profile.Bio != "" {
+					w.T.Errorf("it is listed with the bio %q", held.Profile.Bio)
+				}
+				Must(phone.Confirm(w.Ctx, held.ID))
+				w.ExpectHeld(phone)
+				w.ExpectProfile(key, "stork/Grey//")
+			})
+		})
+	}
+}
