@@ -67,7 +67,7 @@ func (j *job) timeToKeep() time.Duration {
 	case j.overCount:
 		return 0
 	case j.record.Kind == posting.Tombstone:
-		return commits
+		return min(commits, patience*3/4) // the replicas must have time to say that there is no such post
 	}
 	return max(commits, patience/2)
 }

@@ -2,6 +2,7 @@ package disks_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/posting"
 )
 
 func wantReplyInTime(t *testing.T, what string, request func() error) {
@@ -80,5 +82,22 @@ func TestAWriteThatTheDiskFreezesOnIsAnsweredAndMadeOnce(t *testing.T) {
 		post := w.Save(phone, draft)
 		time.Sleep(Due)
 		w.Expect("storm", post)
+	})
+}
+
+func TestTheDeleteOfAnUnknownPostIsRefusedAfterOneSlowCommit(t *testing.T) {
+	InWorld(t, 5, 100, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		unknown := Must(posting.ParseID(w.Save(phone, api.Draft{Text: "storm"}).ID))
+		for _, stall := range []time.Duration{1200 * time.Millisecond, 3 * time.Second} {
+			time.Sleep(time.Minute)
+			phone.Disk.SetSyncDelay(stall)
+			Must(phone.CreateIdentity(w.Ctx, fmt.Sprint("spare", stall.Milliseconds()), ""))
+			phone.Disk.SetSyncDelay(0)
+			unknown[len(unknown)-1]++
+			if state, err := phone.Delete(w.Ctx, unknown.String(), ""); !errors.Is(err, api.ErrNotFound) {
+				t.Errorf("after a commit of %v it is %q: %v", stall, state, err)
+			}
+		}
 	})
 }
