@@ -26,16 +26,22 @@ type foreignCall struct {
 func (c *foreignCall) isRecent() bool { return c != nil && time.Since(c.at) < foreignCallMemory }
 
 func (n *Node) noteForeignCall(from netip.AddrPort) {
-	if last := n.foreignCall.Swap(&foreignCall{from, time.Now()}); !last.isRecent() {
+	if last := n.foreignCall.Swap(&foreignCall{from, time.Now()}); !last.isRecent() && n.secret == nil {
 		n.cfg.Log.Warn("a peer of another network calls this founder", "peer", from, "advice", foreignCallAdvice)
 	}
+}
+
+// mayBeCalledAmiss reports whether a call that did not open may be a member's, for the peer that had this address before.
+// An open founder has asked the caller.
+func (n *Node) mayBeCalledAmiss() bool {
+	return n.secret != nil && n.client.Overlay.Sizes().Members > 1
 }
 
 // folderProblems lists the signs that the peer does not run on the folder that others know it by.
 func (n *Node) folderProblems(role api.Role) (problems []api.Problem) {
 	if other := n.otherNetwork.Load(); other != nil {
 		problems = append(problems, *other)
-	} else if call := n.foreignCall.Load(); call.isRecent() {
+	} else if call := n.foreignCall.Load(); call.isRecent() && !n.mayBeCalledAmiss() {
 		problems = append(problems, api.Problem{
 			Code:    "other_network",
 			Message: fmt.Sprintf("The peer at %v calls this one, but is of another network than it founded.", call.from),

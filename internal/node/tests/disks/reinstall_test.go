@@ -70,3 +70,25 @@ func TestAClosedNetworksFounderThatHasLostItsFolderSaysSo(t *testing.T) {
 		w.ComesToShow(10*time.Second, founder, api.Storing, "other_network", "too_few_peers")
 	})
 }
+
+func TestAClosedFounderAtAMembersOldAddressBlamesNobody(t *testing.T) {
+	InEmptyWorld(t, func(cfg *node.Config) { cfg.Closed = true }, func(_ *testing.T, w *World) {
+		founding, founder := w.Tune, w.Add()
+		invited := Must(invitation.Parse(Must(founder.Invite(w.Ctx, founder.Host.Addr().String())).Text))
+		w.Tune = func(cfg *node.Config) { cfg.Invited = &invited }
+		w.Grow(6)
+		time.Sleep(time.Minute)
+
+		member := w.Peers[1]
+		w.Kill(founder)
+		w.Kill(member)
+		w.Tune, founder.Host, member.Host = founding, member.Host, founder.Host
+		w.Start(founder)
+		time.Sleep(30 * time.Second)
+		for _, problem := range Must(founder.Status(w.Ctx)).Problems {
+			if problem.Code == "other_network" {
+				w.T.Error(problem.Message)
+			}
+		}
+	})
+}
