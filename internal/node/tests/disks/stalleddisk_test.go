@@ -96,6 +96,9 @@ func TestAFrozenDiskRefusesWhatWouldWaitBehindAnEarlierWrite(t *testing.T) {
 				}
 			})
 		}
+		time.Sleep(2 * time.Minute)
+		w.Drain(phone)
+		w.ExpectProfile(Must(phone.Identities(w.Ctx))[0].Key, "ana///")
 	})
 }
 

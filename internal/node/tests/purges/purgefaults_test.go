@@ -2,6 +2,7 @@ package purges_test
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -66,7 +67,11 @@ func TestAPostThatIsHeldUpInItsAdmissionDoesNotOutliveAPurge(t *testing.T) {
 		NextPeriod()
 		phone.Disk.SetSyncDelay(30 * time.Second)
 		var publishing sync.WaitGroup
-		publishing.Go(func() { _, _ = phone.Publish(w.Ctx, api.Draft{Text: "regret"}) }) // it is left in doubt
+		publishing.Go(func() {
+			if _, err := phone.Publish(w.Ctx, api.Draft{Text: "regret"}); err != nil && !strings.Contains(err.Error(), "may yet be made") {
+				t.Errorf("the post is refused: %v", err)
+			}
+		})
 		time.Sleep(time.Second)
 		phone.Disk.SetSyncDelay(0)
 		w.Purge(laptop, api.Purge{All: true})
