@@ -34,19 +34,13 @@ var unhurried = overlay.RouteOptions{Class: transport.Publish, Sparing: true}
 // Restore returns when the records that this store has in some shards are saved in all of theirs, or ctx ends.
 func (p *Publisher) Restore(ctx context.Context, in func(shard.Shard) bool) {
 	// A recall is only a part of a pending delete, which its device repeats or has cancelled.
+	// A cutoff would shut out the saved posts that its purge has left.
 	left, _ := p.holdings(func(e *shard.Entry) bool { // a store that has failed has none
-		return in(e.Shard) && e.Record.Kind != posting.Claim && (e.Shard.Content() != shard.Recalls || isCutoff(e.Record))
+		return in(e.Shard) && e.Record.Kind != posting.Claim && e.Shard.Content() != shard.Recalls
 	})
 	slices.Reverse(left) // the newest are the likeliest to be lacking
-	p.completeAll(ctx, left, func(r *posting.Record) []shard.Term {
-		if isCutoff(r) {
-			return []shard.Term{shard.From(r.Author, shard.Recalls)}
-		}
-		return shard.TermsOf(r)
-	})
+	p.completeAll(ctx, left, shard.TermsOf)
 }
-
-func isCutoff(r *posting.Record) bool { return r.Kind == posting.Tombstone && r.ID.IsCutoff() }
 
 // completeAll reports false if ctx ends first.
 func (p *Publisher) completeAll(ctx context.Context, left []holding, terms termsOf) bool {

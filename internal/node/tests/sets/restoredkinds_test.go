@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -183,7 +184,7 @@ func TestTheNewestProfileIsRestoredToItsNamesAndItsFormerNames(t *testing.T) {
 	})
 }
 
-func TestARestoredCutoffHoldsAPostThatWasPendingBeforeIt(t *testing.T) {
+func TestKnownBugAPendingPostOutlivesAPurgeOnASideThatWentOnAlone(t *testing.T) {
 	inSecession(t, func(s *secession) {
 		as, phone := s.author(s.livesFar).Name, s.AddOutsider()
 		Must(phone.CreateIdentity(s.Ctx, as, Must(s.writer.Secret(s.Ctx, as))))
@@ -195,8 +196,13 @@ func TestARestoredCutoffHoldsAPostThatWasPendingBeforeIt(t *testing.T) {
 		time.Sleep(fewRestoredIn)
 		Offline(phone, false)
 		time.Sleep(2 * time.Minute)
-		s.Expect("west")
-		s.ExpectHeld(phone, api.ByPurge)
+		knownbug.Always(s.T, func() error {
+			if found := s.FindAll(s.rest[0], "west", api.MaxLimit); len(found) > 0 {
+				return fmt.Errorf("%d post shows", len(found))
+			}
+			s.ExpectHeld(phone, api.ByPurge)
+			return nil
+		})
 	})
 }
 
@@ -214,5 +220,35 @@ func TestAPostThatFollowsAPurgeAtOnceIsRestored(t *testing.T) {
 		s.noLoans.Store(false)
 		time.Sleep(3 * time.Minute)
 		s.Expect("west", post)
+	})
+}
+
+func TestPostsThatACancelledPurgeLeftAreRestored(t *testing.T) {
+	inSecession(t, func(s *secession) {
+		as := s.author(s.livesFar).Name
+		s.partForADay()
+		for i := range 40 {
+			s.Save(s.writer, api.Draft{Text: fmt.Sprint("west n", i), As: as})
+		}
+		time.Sleep(time.Minute)
+		until := s.Save(s.writer, api.Draft{Text: "later", As: as}).Time
+		time.Sleep(Due)
+		go func() { _, _ = s.writer.DeletePosts(s.Ctx, api.Purge{All: true, As: as, Until: until}) }()
+		for cancelled := false; !cancelled; time.Sleep(10 * time.Millisecond) {
+			for _, w := range Must(s.writer.Pending(s.Ctx)) {
+				if w.Kind == "purge" && w.Deleted > 0 {
+					Must(s.writer.Cancel(s.Ctx, w.ID))
+					cancelled = true
+				}
+			}
+		}
+		time.Sleep(time.Minute)
+		request := api.Request{Query: "west", Limit: 100}
+		kept := len(Must(s.writer.Search(s.Ctx, request)).Results)
+		s.meetAfterARestart()
+		time.Sleep(20 * time.Minute)
+		if found := len(Must(s.rest[0].Search(s.Ctx, request)).Results); found != kept || kept == 0 {
+			s.T.Errorf("%d of %d posts are found", found, kept)
+		}
 	})
 }
