@@ -31,7 +31,7 @@ func (n *Node) noteForeignCall(from netip.AddrPort) {
 	}
 }
 
-// mayBeCalledAmiss reports whether a call that did not open may be a member's, for the peer that had this address before.
+// mayBeCalledAmiss reports whether a call that did not open may be a member's, for this address's last owner.
 // An open founder has asked the caller.
 func (n *Node) mayBeCalledAmiss() bool {
 	return n.secret != nil && n.client.Overlay.Sizes().Members > 1

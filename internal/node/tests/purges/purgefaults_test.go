@@ -68,7 +68,8 @@ func TestAPostThatIsHeldUpInItsAdmissionDoesNotOutliveAPurge(t *testing.T) {
 		phone.Disk.SetSyncDelay(30 * time.Second)
 		var publishing sync.WaitGroup
 		publishing.Go(func() {
-			if _, err := phone.Publish(w.Ctx, api.Draft{Text: "regret"}); err != nil && !strings.Contains(err.Error(), "may yet be made") {
+			_, err := phone.Publish(w.Ctx, api.Draft{Text: "regret"})
+			if err != nil && !strings.Contains(err.Error(), "may yet be made") {
 				t.Errorf("the post is refused: %v", err)
 			}
 		})
