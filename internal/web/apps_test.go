@@ -83,7 +83,7 @@ func liveAsAnAppsKey(t *testing.T, page *tab, own, other api.Peer, parent string
 	page.click("#open-profile")
 	page.openKeyFile(file)
 	page.hasValue("#profile-payload", "0x00ff10")
-	page.press(kb.Escape)
+	page.holds(`document.querySelector("dialog[open]").close()`) // it may still be loading, and moving the focus
 	page.post("a wren again")
 	page.sees("#activity li:has(.good)", "a wren again")
 	page.fill("#query", "from:me")

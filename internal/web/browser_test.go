@@ -253,7 +253,8 @@ func (p *tab) choose(selector, option string) {
 
 func (p *tab) post(text string) {
 	p.t.Helper()
-	p.click("#open-compose")
+	p.sees("#open-compose", "")
+	p.holds(`document.querySelector("#open-compose").click()`) // the header can move under the pointer
 	p.fill("#draft", text)
 	p.click("#publish")
 }
