@@ -226,8 +226,9 @@ func (p *tab) click(selector string) {
 // toggle opens or shuts details without the pointer, under which a dialog moves until it has loaded.
 func (p *tab) toggle(details string) {
 	p.t.Helper()
-	p.sees(details+" summary", "")
-	p.holds(script(`document.querySelector(%s).click()`, details+" summary"))
+	summary := details + " summary"
+	p.sees(summary, "")
+	p.holds(script(`document.querySelector(%[1]s).focus() || document.querySelector(%[1]s).click()`, summary))
 }
 
 func (p *tab) press(keys string, modifiers ...chromedp.Modifier) {

@@ -113,6 +113,7 @@ func TestPostsGetDeleteWhenTheirKeyFileIsOpened(t *testing.T) {
 	page.click("#open-profile")
 	page.openKeyFile(file)
 	page.until(`document.querySelector("#identity").selectedOptions[0].text.startsWith("key file")`)
+	page.sees("#profile-fields:enabled", "") // a disabled field that has the focus swallows Escape
 	page.press(kb.Escape)
 	page.sees("#results li:has(.delete)", "mine")
 	page.sees("#results li:has(.mute)", "not mine")
