@@ -11,9 +11,15 @@ import (
 )
 
 // The outcome depends on the order of the first censuses after the heal, so it takes many networks.
-func TestFlagsEndWhenHalvesThatRetiredEachOtherMeet(t *testing.T) {
+// They are spread over four tests, since each test runs on one processor.
+func TestFlagsEndWhenHalvesThatRetiredEachOtherMeet(t *testing.T)       { meetAfterRetiring(t, 0, 6) }
+func TestFlagsEndWhenHalvesThatRetiredEachOtherMeetFrom6(t *testing.T)  { meetAfterRetiring(t, 6, 12) }
+func TestFlagsEndWhenHalvesThatRetiredEachOtherMeetFrom12(t *testing.T) { meetAfterRetiring(t, 12, 18) }
+func TestFlagsEndWhenHalvesThatRetiredEachOtherMeetFrom18(t *testing.T) { meetAfterRetiring(t, 18, 24) }
+
+func meetAfterRetiring(t *testing.T, firstSeed, endSeed uint64) {
 	Long(t)
-	for seed := range uint64(24) {
+	for seed := firstSeed; seed < endSeed; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			OverDays(t, 14, seed, func(t *testing.T, c *Calendar) {
 				sides := [][]*Peer{c.Peers[:7], c.Peers[7:]}
