@@ -17,9 +17,9 @@ import (
 	"github.com/murmur-search/murmur/internal/store"
 )
 
-// testdata/make-lanes made these folders. Their hand-overs have no seals.
+// testdata/make-lanes made these folders. Before 4fead28f, hand-overs had no seals.
 func TestEachReleasesHandoversOpenWholeAndPassToNewcomers(t *testing.T) {
-	for _, release := range []string{"8135c49", "e1afeaa", "4aacf34"} {
+	for _, release := range []string{"8135c49", "e1afeaa", "4aacf34", "4fead28f"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()

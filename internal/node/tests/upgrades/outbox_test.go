@@ -18,7 +18,7 @@ import (
 
 // testdata/make-outbox tells the story of these folders.
 func TestTheLaterReleasesPendingWritesAreSaved(t *testing.T) {
-	for _, release := range []string{"second-release", "third-release"} {
+	for _, release := range []string{"second-release", "third-release", "fourth-release"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
