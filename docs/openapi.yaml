@@ -596,7 +596,7 @@ paths:
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: The content of api-token in the peer's folder.}
+    token: {type: http, scheme: bearer, description: "The content of api-token in the peer's folder, which is new at each start. For /metrics, that of metrics-token also does."}
 
   parameters:
     q: {name: q, in: query, required: true, schema: {type: string}}

@@ -27,4 +27,4 @@ which reads the tab's storage at the next reload. A token that has already leake
 
 **Tests.** `TestTheTokenGoesOnlyToThePeerThatWroteIt`, `TestAGivenTokenGoesOnlyToWhatKnowsIt`.
 
-**Expected to fail,** for what is left: `TestKnownBugAGivenTokenGoesToWhateverForwardsToItsPeer`.
+[A later fix](bug-caught-token-lasts.md) deals with what was left, and takes the new token at each start after all.

@@ -266,7 +266,7 @@ func TestPeersDoNotOutliveAKilledUpWhichStartsAgain(t *testing.T) {
 	check(t, n.cmd.Process.Kill())
 	n.expectStopped(t, 5)
 
-	if again := u.startUp("--peers", "5", "--no-samples", "--dir", u.dir); again.URL != n.URL {
+	if again := u.startUp("--peers", "5", "--no-samples", "--dir", u.dir); again.client.Address() != n.client.Address() {
 		t.Errorf("the page has moved from %s to %s", n.URL, again.URL)
 	}
 	eventually(t, "the post is found", func() bool {

@@ -124,7 +124,7 @@ func (f *upFlags) run(ctx context.Context, out, notes io.Writer) (err error) {
 	return errors.Join(err, server.Close())
 }
 
-// serve takes port 0 to mean that of a kept network's last run while it is free, so that open pages reconnect.
+// serve takes port 0 to mean that of a kept network's last run while it is free, so that its address lasts.
 func (f *upFlags) serve(dir string, config httpapi.Config) (*httpapi.Server, error) {
 	host, port, _ := net.SplitHostPort(f.api)
 	if last, _ := httpapi.ReadLine(f.config.Dir, pagePortFile); last != "" && port == "0" {
@@ -155,7 +155,7 @@ func stayFindable(ctx context.Context, dir string, server *httpapi.Server) {
 		case <-time.After(500 * time.Millisecond):
 		}
 		if _, err := httpapi.ReadLine(dir, httpapi.AddressFile); errors.Is(err, os.ErrNotExist) {
-			_ = httpapi.WriteLine(dir, httpapi.AddressFile, server.Client().Address()) // tried again at the next turn
+			_ = server.Announce() // tried again at the next turn
 		}
 	}
 }

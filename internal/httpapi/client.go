@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -28,11 +29,18 @@ const (
 
 // Client talks to a running peer. It is safe for concurrent use.
 type Client struct {
-	address, token string
-	transport      *http.Transport
-	http           *http.Client
+	address   string
+	transport *http.Transport
+	http      *http.Client
 	// impostor is the error for an address at which something answers that cannot prove the token.
 	impostor error
+	// dir, if set, has the token of a peer that has restarted.
+	dir string
+	// signs keeps the token from being sent.
+	signs bool
+
+	mu    sync.Mutex
+	token string
 }
 
 var _ api.Peer = (*Client)(nil)
@@ -54,11 +62,15 @@ func NewClient(address, token string) *Client {
 // Address is the HOST:PORT of the API.
 func (c *Client) Address() string { return c.address }
 
-// Token is the secret that the client sends with each request.
-func (c *Client) Token() string { return c.token }
+// Token is the secret that the client shares with its peer.
+func (c *Client) Token() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.token
+}
 
 // PageURL opens the web page. The token is in the fragment, which a browser never sends anywhere.
-func (c *Client) PageURL() string { return "http://" + c.address + "/#token=" + c.token }
+func (c *Client) PageURL() string { return "http://" + c.address + "/#token=" + c.Token() }
 
 // Close drops the client's idle connections. The peer goes on running.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
@@ -169,11 +181,10 @@ func (c *Client) open(ctx context.Context, method, path string, body any) (io.Re
 	if err != nil {
 		return nil, api.Errorf(api.ErrInvalid, "%w", err)
 	}
-	request.Header.Set("Authorization", "Bearer "+c.token)
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
-	response, err := c.http.Do(request)
+	response, err := c.send(request, payload)
 	if err != nil {
 		return nil, c.unreachable(ctx, err)
 	}
@@ -187,6 +198,29 @@ func (c *Client) open(ctx context.Context, method, path string, body any) (io.Re
 		return nil, fmt.Errorf("%s answered %s, and not as a Murmur peer does", c.address, response.Status)
 	}
 	return nil, failure.decode()
+}
+
+func (c *Client) send(r *http.Request, body []byte) (*http.Response, error) {
+	if c.signs {
+		return c.sendSigned(r, body)
+	}
+	token := c.Token()
+	response, err := c.sendAs("Bearer "+token, r)
+	if err == nil && response.StatusCode == http.StatusUnauthorized && token != c.Token() { // dialling found a newer
+		response.Body.Close()
+		return c.sendAs("Bearer "+c.Token(), r)
+	}
+	return response, err
+}
+
+// sendAs leaves r fit to be sent again.
+func (c *Client) sendAs(authorization string, r *http.Request) (_ *http.Response, err error) {
+	r = r.Clone(r.Context())
+	r.Header.Set("Authorization", authorization)
+	if r.Body, err = r.GetBody(); err != nil {
+		return nil, err
+	}
+	return c.http.Do(r)
 }
 
 func (c *Client) unreachable(ctx context.Context, cause error) error {

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,8 +14,10 @@ import (
 
 // The one-line files in a peer's folder through which other programs find it.
 const (
-	// TokenFile holds the secret that every request carries.
+	// TokenFile holds the secret that every request carries. It is new at each start.
 	TokenFile = "api-token"
+	// metricsTokenFile holds a secret that lasts, and reads only the metrics.
+	metricsTokenFile = "metrics-token"
 	// AddressFile holds the API's HOST:PORT while it is served.
 	AddressFile = "api-address"
 	// PeerAddressFile holds the HOST:PORT on which the peer last listened for other peers.
@@ -36,7 +37,8 @@ func Dial(dir string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := NewClient(address, token).demandProof(false)
+	client := NewClient(address, token)
+	client.dir, client.transport.DialContext = dir, client.dialProven
 	client.impostor = fmt.Errorf("%w: what listens at %s is not the peer of %s, or is an older version that needs a restart", ErrUnreachable, address, dir)
 	return client, nil
 }
@@ -47,13 +49,17 @@ func DialAt(dir, address string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return DialWith(address, token, dir), nil
+	client := DialWith(address, token, dir)
+	client.dir = dir
+	return client, nil
 }
 
 // DialWith is DialAt for a token that is at hand. Errors name source as where it came from.
 func DialWith(address, token, source string) *Client {
-	client := NewClient(address, token).demandProof(true)
-	client.impostor = api.Errorf(ErrUnauthorized, "what listens at %s does not know the token in %s, or is an older version that needs a restart", address, source)
+	client := NewClient(address, token)
+	client.signs = true
+	client.impostor = api.Errorf(ErrUnauthorized, "what listens at %s does not know the token in %s, "+
+		"or is an older version that needs a restart\nA peer has a new token after each start", address, source)
 	return client
 }
 
@@ -63,19 +69,6 @@ var errNoAddress = errors.New("no address")
 func IsStopped(err error) bool {
 	failure, ok := errors.AsType[*net.OpError](err)
 	return errors.Is(err, errNoAddress) || ok && failure.Op == "dial" && !failure.Timeout()
-}
-
-// LoadToken returns the token in dir, and makes one if there is none.
-func LoadToken(dir string) (string, error) {
-	token, err := ReadLine(dir, TokenFile)
-	if token != "" {
-		return token, os.Chmod(filepath.Join(dir, TokenFile), 0o600)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
-	}
-	token = rand.Text()
-	return token, WriteLine(dir, TokenFile, token)
 }
 
 // ReadLine returns the content of one of the files above.

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"crypto/subtle"
 	"net"
 	"net/http"
 	"net/netip"
@@ -54,13 +53,3 @@ func (h *handler) isOwnHost(r *http.Request) bool {
 }
 
 func hostOf(address string) string { return (&url.URL{Host: address}).Hostname() }
-
-func (h *handler) checkToken(r *http.Request) error {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if h.Token == "" || !strings.EqualFold(scheme, "Bearer") ||
-		subtle.ConstantTimeCompare([]byte(token), []byte(h.Token)) != 1 {
-		return api.Errorf(ErrUnauthorized,
-			"missing or wrong token: send \"Authorization: Bearer TOKEN\" with the content of %s in the peer's folder", TokenFile)
-	}
-	return nil
-}

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/murmur-search/murmur/internal/api"
 )
 
@@ -28,6 +30,10 @@ type Config struct {
 	// http.ServeMux with a method and a path under /v1/.
 	Routes map[string]Route
 	Log    *slog.Logger
+
+	// These outlast a change of Peer.
+	metricsToken string
+	nonces       *lru.Cache[string, struct{}]
 }
 
 // Route answers a request with a status and a body to be sent as JSON, or with an error.
@@ -59,6 +65,9 @@ func newBareHandler(config Config) *handler {
 }
 
 func newHandler(config Config) *handler {
+	if config.nonces == nil {
+		config.nonces, _ = lru.New[string, struct{}](maxNonces) // fails only for a size below 1
+	}
 	h := newBareHandler(config)
 	if config.Peer == nil {
 		h.serveJoining()
@@ -95,6 +104,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	if err := h.checkToken(r); err != nil {
 		w.Header().Set("WWW-Authenticate", "Bearer")
+		h.offerNonce(w, r)
 		h.fail(w, r, err)
 		return
 	}

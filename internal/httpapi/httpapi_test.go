@@ -281,9 +281,6 @@ func TestFolderLeadsToTheServerWhileItRuns(t *testing.T) {
 	if _, err := Dial(server.dir); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("after Close: %v", err)
 	}
-	if token, err := LoadToken(server.dir); token != c.token {
-		t.Errorf("the token changed: %v", err)
-	}
 }
 
 func TestEveryRouteIsInTheOpenAPIDescription(t *testing.T) {

@@ -26,9 +26,13 @@ var errNoProof = errors.New("no proof of the token")
 
 // proof names the prover's address, so that another program cannot pass the true peer's proof off as its own.
 func proof(token, address, challenge string) string {
+	return address + " " + macOf(token, address, challenge)
+}
+
+func macOf(token string, words ...string) string {
 	mac := hmac.New(sha256.New, []byte(token))
-	mac.Write([]byte(address + " " + challenge))
-	return address + " " + hex.EncodeToString(mac.Sum(nil))
+	mac.Write([]byte(strings.Join(words, " ")))
+	return hex.EncodeToString(mac.Sum(nil))
 }
 
 // AnswerChallenge adds to a reply the proof that its request asks for, if any. address is the server's own.
@@ -38,50 +42,59 @@ func AnswerChallenge(w http.ResponseWriter, r *http.Request, token, address stri
 	}
 }
 
-// demandProof makes c send nothing on a connection until its other end has proved that it knows the token.
-// With tunnelled, that end may know itself by another address.
-func (c *Client) demandProof(tunnelled bool) *Client {
-	c.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		prover, err := c.challenge(conn)
-		if err == nil && prover != c.address && !tunnelled {
-			err = errNoProof
-		}
-		if err != nil {
-			conn.Close()
-			return nil, err
-		}
-		return conn, nil
+// dialProven returns a connection whose other end has proved that it knows the token, and has this very address.
+func (c *Client) dialProven(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
 	}
-	return c
+	prover, _, err := c.challenge(ctx, func(request *http.Request) (*http.Response, error) {
+		if err := errors.Join(conn.SetDeadline(time.Now().Add(replyTimeout)), request.Write(conn)); err != nil {
+			return nil, err
+		}
+		return http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxBodyBytes)), request)
+	})
+	if err == nil && prover != c.address {
+		err = errNoProof
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, conn.SetDeadline(time.Time{})
 }
 
-// challenge returns the address of the peer that gave a true proof on conn.
-func (c *Client) challenge(conn net.Conn) (prover string, err error) {
-	if err := conn.SetDeadline(time.Now().Add(replyTimeout)); err != nil {
-		return "", err
-	}
-	request, err := http.NewRequest(http.MethodHead, "http://"+c.address+"/v1/status", nil)
+type roundTrip func(*http.Request) (*http.Response, error)
+
+// challenge returns the address of the peer that gave a true proof, and the nonce that it offered.
+func (c *Client) challenge(ctx context.Context, send roundTrip) (prover, nonce string, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, "http://"+c.address+"/v1/status", nil)
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	challenge := rand.Text()
 	request.Header.Set(challengeHeader, challenge)
-	if err := request.Write(conn); err != nil {
-		return "", err
-	}
-	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxBodyBytes)), request)
+	response, err := send(request)
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	defer response.Body.Close()
 	given := response.Header.Get(proofHeader)
 	prover, _, _ = strings.Cut(given, " ")
-	if !hmac.Equal([]byte(given), []byte(proof(c.token, prover, challenge))) {
-		return "", errNoProof
+	if !c.findToken(func(token string) bool { return isSecret(given, proof(token, prover, challenge)) }) {
+		return "", "", errNoProof
 	}
-	return prover, conn.SetDeadline(time.Time{})
+	return prover, response.Header.Get(challengeHeader), nil
+}
+
+// findToken reports whether the client's token is proven, or else a newer one in its folder, which it then takes.
+func (c *Client) findToken(isProven func(token string) bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !isProven(c.token) && c.dir != "" {
+		if newer, _ := ReadLine(c.dir, TokenFile); newer != "" && isProven(newer) {
+			c.token = newer
+		}
+	}
+	return isProven(c.token)
 }

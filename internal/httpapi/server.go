@@ -36,11 +36,11 @@ type Server struct {
 	err         error // why serving ended; read after done
 }
 
-// Listen serves the API on address, whose port may be 0. It takes the token from dir, in place
-// of config.Token, and writes the address that it got there.
+// Listen serves the API on address, whose port may be 0. It makes a token, in place
+// of config.Token, and writes that and the address that it got to dir.
 func Listen(dir, address string, config Config) (*Server, error) {
 	var err error
-	if config.Token, err = LoadToken(dir); err != nil {
+	if config.metricsToken, err = loadMetricsToken(dir); err != nil {
 		return nil, fmt.Errorf("API token: %w", err)
 	}
 	listener, err := net.Listen("tcp", address)
@@ -48,12 +48,13 @@ func Listen(dir, address string, config Config) (*Server, error) {
 		return nil, fmt.Errorf("cannot serve the API: %w", err)
 	}
 	bound := Dialable(listener.Addr().(*net.TCPAddr).AddrPort())
-	if err := WriteLine(dir, AddressFile, bound.String()); err != nil {
+	config.Token = newToken()
+	s := &Server{client: NewClient(bound.String(), config.Token), dir: dir, done: make(chan struct{})}
+	if err := s.Announce(); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
 	config.Host = hostOf(address)
 	h := newHandler(config)
-	s := &Server{client: NewClient(bound.String(), config.Token), dir: dir, done: make(chan struct{})}
 	h.streams, s.stopStreams = context.WithCancel(context.Background())
 	s.handler.Store(h)
 	s.http = &http.Server{
@@ -71,8 +72,16 @@ func Listen(dir, address string, config Config) (*Server, error) {
 	return s, nil
 }
 
+// Announce writes the token to the folder, and then the address, for which other programs wait.
+func (s *Server) Announce() error {
+	if err := WriteLine(s.dir, TokenFile, s.client.Token()); err != nil {
+		return fmt.Errorf("API token: %w", err)
+	}
+	return WriteLine(s.dir, AddressFile, s.client.address)
+}
+
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
-	AnswerChallenge(w, r, s.client.token, s.client.address)
+	AnswerChallenge(w, r, s.client.Token(), s.client.address)
 	s.handler.Load().ServeHTTP(w, r)
 }
 

@@ -2,8 +2,6 @@ package web_test
 
 import (
 	"net/http"
-	"net/http/httputil"
-	"net/url"
 	"testing"
 
 	"github.com/chromedp/chromedp/kb"
@@ -13,16 +11,13 @@ import (
 )
 
 func TestTheTokenGoesToNoOtherProgramOnThePeersPort(t *testing.T) {
-	dir := t.TempDir()
-	listen := func() *httpapi.Client {
-		server := must(httpapi.Listen(dir, "127.0.0.1:0", httpapi.Config{Peer: &scriptedPeer{}, Page: web.Handler()}))
-		t.Cleanup(func() { server.Close() })
-		return server.Client()
-	}
-	link := linkVia(t, listen())
+	client := serve(t, httpapi.Config{Peer: &scriptedPeer{}})
+	link := linkVia(t, client)
 	page := open(t, link.url)
-	// One passes the challenge on to the true peer, which is back on another port.
-	for _, other := range []http.Handler{http.NotFoundHandler(), httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: listen().Address()})} {
+	passedOn := func(w http.ResponseWriter, r *http.Request) { // a true proof, from another port
+		httpapi.AnswerChallenge(w, r, client.Token(), "127.0.0.1:1")
+	}
+	for _, other := range []http.HandlerFunc{http.NotFound, passedOn} {
 		page.sees("#peer-state", "connected")
 		mend := link.divert("HEAD /", other.ServeHTTP)
 		page.sees("#peer-state", "offline")
@@ -39,4 +34,17 @@ func TestTheTokenGoesToNoOtherProgramOnThePeersPort(t *testing.T) {
 		mendRest()
 		mend()
 	}
+}
+
+func TestAnOpenPageAsksForTheTokenOfARestartedPeer(t *testing.T) {
+	dir, config := t.TempDir(), httpapi.Config{Peer: &scriptedPeer{}, Page: web.Handler()}
+	first := must(httpapi.Listen(dir, "127.0.0.1:0", config))
+	page := open(t, linkVia(t, first.Client()).url)
+	page.sees("#peer-state", "connected")
+	first.Close()
+	second := must(httpapi.Listen(dir, first.Client().Address(), config))
+	defer second.Close()
+	page.sees("#unlock-error", "new one")
+	page.fill("#token", second.Client().Token()+kb.Enter)
+	page.sees("#peer-state", "connected")
 }

@@ -53,8 +53,8 @@ async function checkPeer() {
     await Promise.allSettled([loadIdentities(), loadMuted(), loadPending(), started || loadNetwork()]);
     showHealth(ready ? "good" : "warn", ready ? "connected" : "not ready", problems);
   } catch (error) {
-    if (error.code === "unauthorized") return setLocked(true, "This peer does not accept that token.");
-    showHealth("bad", "offline", [{ message: explain(error), advice: "Start it again, and this page reconnects." }]);
+    if (error.code === "unauthorized") return setLocked(true, "This peer does not accept that token. It makes a new one at each start.");
+    showHealth("bad", "offline", [{ message: explain(error), advice: "Start it again, and this page asks for its new token." }]);
   }
   setLocked(false);
   if (started) return;

@@ -1,13 +1,10 @@
 package main
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
 	"testing"
-
-	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 // statusWith runs a command that is given an address and a token.
@@ -31,14 +28,11 @@ func TestAGivenTokenGoesOnlyToWhatKnowsIt(t *testing.T) {
 }
 
 // Nothing tells such a program from a tunnel that the user has set up.
-func TestKnownBugAGivenTokenGoesToWhateverForwardsToItsPeer(t *testing.T) {
+func TestAGivenTokenIsKeptFromWhateverForwardsToItsPeer(t *testing.T) {
 	peer := sharedPeers(t)[2].Client()
 	other := eavesdrop(t, httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: peer.Address()}))
 	check(t, statusWith(t, other.Listener.Addr().String(), peer.Token()))
-	knownbug.Always(t, func() error {
-		if other.overheard(peer.Token()) {
-			return errors.New("another program was told the token")
-		}
-		return nil
-	})
+	if other.overheard(peer.Token()) {
+		t.Error("another program was told the token")
+	}
 }
