@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/reach"
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // verdict is the judge's, as last acted on.
@@ -194,7 +195,10 @@ func (o *Overlay) testAddress(ctx context.Context, via peerid.Peer, req Reach) r
 	t := &reachTest{Reach: req, via: via.ID, expires: o.clock.Elapsed() + limit}
 	o.reach.test = t
 	o.mu.Unlock()
+	refused := o.ep.Stats().Drops[transport.DropOverShare]
 	rep, err := ask(ctx, o.router, ReachMethod, via, req, limit)
+	// A request that there is no upload to answer is not read, and may have been a knock.
+	unread := o.ep.Stats().Drops[transport.DropOverShare] > refused
 	if rep.Misdirected {
 		o.greetSeeds(ctx) // the network has taken its realm since we were greeted
 	}
@@ -208,7 +212,7 @@ func (o *Overlay) testAddress(ctx context.Context, via peerid.Peer, req Reach) r
 	switch {
 	case t.passed:
 		f.Outcome = reach.Passed
-	case err != nil:
+	case err != nil || unread:
 		f.Outcome = reach.Void
 	case t.knocked.IsValid() && (stranger || rep.FailedDisguised):
 		f.Outcome = reach.Blocked

@@ -56,7 +56,7 @@ type Outcome uint8
 
 // The outcomes.
 const (
-	// Void: the peer that was to arrange it did not report.
+	// Void: the peer that was to arrange it did not report, or we turned requests away meanwhile.
 	Void Outcome = iota
 	// Silent: even peers that we have sent to did not get through, which is no NAT's doing.
 	Silent

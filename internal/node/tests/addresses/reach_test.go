@@ -2,10 +2,12 @@ package addresses_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,6 +60,48 @@ func TestStallsDuringTestsOfReachabilityLeaveThreePeersWriting(t *testing.T) {
 		w.ComesToShow(time.Minute, victim, api.Storing)
 		w.Expect("storm", w.Save(w.Peers[0], api.Draft{Text: "storm"}))
 	})
+}
+
+func TestAMemberThatHasNoUploadForKnocksGoesOnStoring(t *testing.T) {
+	var victim atomic.Pointer[Peer]
+	var tests atomic.Int64
+	InEmptyWorld(t, func(cfg *node.Config) {
+		cfg.UploadBitsPerSecond = 200_000
+		cfg.Intercept = func(ctx context.Context, code uint8, from peerid.Peer, _ any, next func() (any, error)) (any, error) {
+			if p := victim.Load(); code == overlay.ReachMethod.Code && p != nil && from.Addr == p.Addr() && tests.Add(1) <= 5 {
+				defer useUpUpkeep(ctx, p)()
+			}
+			return next()
+		}
+	}, func(t *testing.T, w *World) {
+		w.Grow(6)
+		p := w.Peers[1]
+		victim.Store(p)
+		for began := time.Now(); tests.Load() <= 5; time.Sleep(500 * time.Millisecond) {
+			if w.Shows(p, api.Client, "not_reachable") {
+				t.Fatalf("after %d tests it calls itself unreachable", tests.Load())
+			}
+			if time.Since(began) > 15*time.Minute {
+				t.Fatal("it does not repeat a test that showed nothing")
+			}
+		}
+	})
+}
+
+// useUpUpkeep has a peer ping nobody, far faster than its budget allows.
+func useUpUpkeep(ctx context.Context, p *Peer) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var pinging sync.WaitGroup
+	endpoint := p.Client().Endpoint
+	nobody := peerid.Peer{ID: peerid.ID(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey)), Addr: netip.AddrPortFrom(p.Addr().Addr(), 1)}
+	for range 1000 {
+		pinging.Go(func() { _, _ = overlay.PingMethod.Call(ctx, endpoint, nobody, overlay.Empty{}) })
+	}
+	time.Sleep(time.Millisecond)
+	return func() {
+		cancel()
+		pinging.Wait()
+	}
 }
 
 func TestAVerdictFollowsTheFirewallWithNoStrangerLeft(t *testing.T) {
