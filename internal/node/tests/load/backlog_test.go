@@ -17,6 +17,41 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
+func TestALargeBacklogIsSavedPostByPost(t *testing.T) {
+	const few, many = 30, 1000
+	InWorld(t, 7, 1000, func(t *testing.T, w *World) {
+		for _, posts := range []int{few, many} {
+			phone := w.AddWriter(100_000)
+			Offline(phone, true)
+			w.PendAll(phone, Numbered("tide", posts), 10*time.Millisecond)
+			Offline(phone, false)
+			time.Sleep(time.Minute)
+			saved := posts - len(Must(phone.Pending(w.Ctx)))
+			if t.Logf("%d of %d posts are saved after a minute", saved, posts); saved < few {
+				t.Errorf("the upload is enough for %d", few)
+			}
+		}
+	})
+}
+
+func TestOlderPostsWhoseShardIsDownLeaveUploadForNewerOnes(t *testing.T) {
+	const stuck = 40
+	InWorld(t, 0, 1000, func(t *testing.T, w *World) {
+		var replicas Ignoring
+		w.Tune = replicas.Tune
+		w.Grow(7)
+		phone := w.AddWriter(100_000)
+		replicas.Only("storm")
+		Offline(phone, true)
+		w.PendAll(phone, append(Numbered("storm word", stuck), Numbered("tide", 10)...), 10*time.Millisecond)
+		Offline(phone, false)
+		time.Sleep(2 * time.Minute)
+		if left := len(Must(phone.Pending(w.Ctx))); left != stuck {
+			t.Errorf("%d posts are pending, and %d have a shard that is down", left, stuck)
+		}
+	})
+}
+
 func TestABacklogThatOutlastsItsAdmissionsWastesNoWrites(t *testing.T) {
 	InWorld(t, 7, 1000, func(t *testing.T, w *World) {
 		var refused atomic.Int64
