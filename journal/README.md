@@ -281,3 +281,152 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 [second-cancel-publishes](bug-second-cancel-publishes.md), [stale-patch](bug-stale-patch.md), [upgrade-drops-pending-rename](bug-upgrade-drops-pending-rename.md)
 
 </details>
+
+## Further bugs
+
+- [bug-all-relays-busy](bug-all-relays-busy.md)
+- [bug-any-page-reads-closed-gateway](bug-any-page-reads-closed-gateway.md)
+- [bug-backlog-saves-nothing-for-minutes](bug-backlog-saves-nothing-for-minutes.md)
+- [bug-bring-amplifies](bug-bring-amplifies.md)
+- [bug-cancel-in-backup-leaves-post-public](bug-cancel-in-backup-leaves-post-public.md)
+- [bug-cancelled-key-profile-is-made](bug-cancelled-key-profile-is-made.md)
+- [bug-caught-token-lasts](bug-caught-token-lasts.md)
+- [bug-checker-excuses-gaps](bug-checker-excuses-gaps.md)
+- [bug-clients-hang-on-silent-link](bug-clients-hang-on-silent-link.md)
+- [bug-closed-founder-blames-own-members](bug-closed-founder-blames-own-members.md)
+- [bug-closed-founder-never-says-so](bug-closed-founder-never-says-so.md)
+- [bug-confirmed-edit-revives-undone-field](bug-confirmed-edit-revives-undone-field.md)
+- [bug-confirmed-rename-is-dropped](bug-confirmed-rename-is-dropped.md)
+- [bug-corrected-clock-revives-profile](bug-corrected-clock-revives-profile.md)
+- [bug-dead-streams-lock-out-caller](bug-dead-streams-lock-out-caller.md)
+- [bug-delete-misses-redated-post](bug-delete-misses-redated-post.md)
+- [bug-delete-misses-rival-lane](bug-delete-misses-rival-lane.md)
+- [bug-deletes-grow-store-past-max-disk](bug-deletes-grow-store-past-max-disk.md)
+- [bug-empty-answer-beside-references](bug-empty-answer-beside-references.md)
+- [bug-excluded-name-shown-in-a-stall](bug-excluded-name-shown-in-a-stall.md)
+- [bug-export-holds-deleted-posts](bug-export-holds-deleted-posts.md)
+- [bug-export-of-long-posts-fails](bug-export-of-long-posts-fails.md)
+- [bug-export-prints-terminal-controls](bug-export-prints-terminal-controls.md)
+- [bug-export-restored-under-new-key](bug-export-restored-under-new-key.md)
+- [bug-export-with-1970-post-not-imported](bug-export-with-1970-post-not-imported.md)
+- [bug-false-home-erases-profile](bug-false-home-erases-profile.md)
+- [bug-false-home-stops-a-lane](bug-false-home-stops-a-lane.md)
+- [bug-fast-clock-parks-rechecks](bug-fast-clock-parks-rechecks.md)
+- [bug-flagged-answers-show-replaced-records](bug-flagged-answers-show-replaced-records.md)
+- [bug-flagged-people-end-at-400](bug-flagged-people-end-at-400.md)
+- [bug-fold-panics-among-many-hot-words](bug-fold-panics-among-many-hot-words.md)
+- [bug-follows-lose-results](bug-follows-lose-results.md)
+- [bug-full-replica-stops-deletes](bug-full-replica-stops-deletes.md)
+- [bug-full-then-frozen-disk-hangs-status](bug-full-then-frozen-disk-hangs-status.md)
+- [bug-gateway-answers-writes-late](bug-gateway-answers-writes-late.md)
+- [bug-gateway-caller-starves-searches](bug-gateway-caller-starves-searches.md)
+- [bug-gateway-caller-starves-writes](bug-gateway-caller-starves-writes.md)
+- [bug-gateway-disk-fills-for-good](bug-gateway-disk-fills-for-good.md)
+- [bug-gateway-refuses-accepted-post](bug-gateway-refuses-accepted-post.md)
+- [bug-guarded-post-answered-after-ten-seconds](bug-guarded-post-answered-after-ten-seconds.md)
+- [bug-guarded-post-hangs-in-a-stall](bug-guarded-post-hangs-in-a-stall.md)
+- [bug-hashtag-span-finds-nothing](bug-hashtag-span-finds-nothing.md)
+- [bug-hex-name-exports-nothing](bug-hex-name-exports-nothing.md)
+- [bug-idle-connections-hang-gateway](bug-idle-connections-hang-gateway.md)
+- [bug-import-advice-publishes-private-instagram](bug-import-advice-publishes-private-instagram.md)
+- [bug-import-doubles-edited-meta-posts](bug-import-doubles-edited-meta-posts.md)
+- [bug-import-drops-quotes-and-attached-text](bug-import-drops-quotes-and-attached-text.md)
+- [bug-import-ignores-bluesky-signed-in-label](bug-import-ignores-bluesky-signed-in-label.md)
+- [bug-import-in-minutes-revives-deleted](bug-import-in-minutes-revives-deleted.md)
+- [bug-import-passes-over-instagram-files](bug-import-passes-over-instagram-files.md)
+- [bug-import-publishes-row-marked-private](bug-import-publishes-row-marked-private.md)
+- [bug-invitation-after-a-time-refused](bug-invitation-after-a-time-refused.md)
+- [bug-invitation-fails-on-one-old-peer](bug-invitation-fails-on-one-old-peer.md)
+- [bug-key-purge-never-starts-on-a-slow-link](bug-key-purge-never-starts-on-a-slow-link.md)
+- [bug-key-purge-spares-last-post](bug-key-purge-spares-last-post.md)
+- [bug-lan-device-fills-memory](bug-lan-device-fills-memory.md)
+- [bug-live-hot-misses-late-post](bug-live-hot-misses-late-post.md)
+- [bug-live-search-never-catches-up-on-a-thin-link](bug-live-search-never-catches-up-on-a-thin-link.md)
+- [bug-live-search-stalls-behind-nginx](bug-live-search-stalls-behind-nginx.md)
+- [bug-live-to-me-keeps-old-key](bug-live-to-me-keeps-old-key.md)
+- [bug-lone-handover-dropped](bug-lone-handover-dropped.md)
+- [bug-long-list-unhides-kept-keys](bug-long-list-unhides-kept-keys.md)
+- [bug-long-s-passes-for-as](bug-long-s-passes-for-as.md)
+- [bug-made-up-vote-evicts-honest-members](bug-made-up-vote-evicts-honest-members.md)
+- [bug-mapped-homes-never-restart](bug-mapped-homes-never-restart.md)
+- [bug-mapped-port-outlives-its-router](bug-mapped-port-outlives-its-router.md)
+- [bug-max-disk-never-says-full](bug-max-disk-never-says-full.md)
+- [bug-module-drops-from-name](bug-module-drops-from-name.md)
+- [bug-module-signs-backdated-profile](bug-module-signs-backdated-profile.md)
+- [bug-mute-list-wiped-by-new-device](bug-mute-list-wiped-by-new-device.md)
+- [bug-muted-spam-empties-trending](bug-muted-spam-empties-trending.md)
+- [bug-natpmp-lifetime-ignored](bug-natpmp-lifetime-ignored.md)
+- [bug-newest-deletes-other-services-post](bug-newest-deletes-other-services-post.md)
+- [bug-null-as-purges-default](bug-null-as-purges-default.md)
+- [bug-old-unmute-delists-key](bug-old-unmute-delists-key.md)
+- [bug-one-liars-debt-flags-a-day](bug-one-liars-debt-flags-a-day.md)
+- [bug-one-member-bans-honest-peers](bug-one-member-bans-honest-peers.md)
+- [bug-one-post-breaks-module-searches](bug-one-post-breaks-module-searches.md)
+- [bug-one-reader-bans-honest-replica](bug-one-reader-bans-honest-replica.md)
+- [bug-one-replica-excuses-delete](bug-one-replica-excuses-delete.md)
+- [bug-online-post-held-after-a-short-stall](bug-online-post-held-after-a-short-stall.md)
+- [bug-online-post-held-for-an-old-purge](bug-online-post-held-for-an-old-purge.md)
+- [bug-overtaken-edit-is-lost](bug-overtaken-edit-is-lost.md)
+- [bug-page-keeps-stale-lists](bug-page-keeps-stale-lists.md)
+- [bug-page-key-purge-spares-last-post](bug-page-key-purge-spares-last-post.md)
+- [bug-page-misreports-sends](bug-page-misreports-sends.md)
+- [bug-page-mixes-drafts](bug-page-mixes-drafts.md)
+- [bug-page-removes-namesake](bug-page-removes-namesake.md)
+- [bug-page-resends-cancelled-edit](bug-page-resends-cancelled-edit.md)
+- [bug-page-saves-profile-without-held-fields](bug-page-saves-profile-without-held-fields.md)
+- [bug-page-try-again-drops-first-page](bug-page-try-again-drops-first-page.md)
+- [bug-pending-rename-hides-person](bug-pending-rename-hides-person.md)
+- [bug-people-paging-sticks-on-long-bios](bug-people-paging-sticks-on-long-bios.md)
+- [bug-person-edited-between-pages](bug-person-edited-between-pages.md)
+- [bug-private-mute-published-while-waiting](bug-private-mute-published-while-waiting.md)
+- [bug-profile-edit-never-saved-on-a-slow-link](bug-profile-edit-never-saved-on-a-slow-link.md)
+- [bug-profiles-in-card-shard-stop-author](bug-profiles-in-card-shard-stop-author.md)
+- [bug-proxy-merges-gateway-callers](bug-proxy-merges-gateway-callers.md)
+- [bug-purge-never-ends-on-a-thin-link](bug-purge-never-ends-on-a-thin-link.md)
+- [bug-purge-until-year-one-deletes-all](bug-purge-until-year-one-deletes-all.md)
+- [bug-recheck-mends-into-lost-lane](bug-recheck-mends-into-lost-lane.md)
+- [bug-rechecks-miss-shards](bug-rechecks-miss-shards.md)
+- [bug-redated-post-loses-its-thread](bug-redated-post-loses-its-thread.md)
+- [bug-reformed-set-never-saves](bug-reformed-set-never-saves.md)
+- [bug-renamed-default-loses-mutes](bug-renamed-default-loses-mutes.md)
+- [bug-repair-skips-folded-range](bug-repair-skips-folded-range.md)
+- [bug-replacing-machines-loses-large-range](bug-replacing-machines-loses-large-range.md)
+- [bug-reply-to-first-id-unfound](bug-reply-to-first-id-unfound.md)
+- [bug-reply-waits-for-held-post](bug-reply-waits-for-held-post.md)
+- [bug-restarted-peers-join-before-copying](bug-restarted-peers-join-before-copying.md)
+- [bug-restore-leaves-cards](bug-restore-leaves-cards.md)
+- [bug-restore-leaves-deletes](bug-restore-leaves-deletes.md)
+- [bug-restore-picks-stale-profile](bug-restore-picks-stale-profile.md)
+- [bug-restored-cutoff-loses-kept-posts](bug-restored-cutoff-loses-kept-posts.md)
+- [bug-restored-peer-cuts-off-all-three](bug-restored-peer-cuts-off-all-three.md)
+- [bug-restored-peer-is-banned](bug-restored-peer-is-banned.md)
+- [bug-restoring-is-unflagged](bug-restoring-is-unflagged.md)
+- [bug-retire-loses-surviving-post](bug-retire-loses-surviving-post.md)
+- [bug-retired-majority-posts-vanish](bug-retired-majority-posts-vanish.md)
+- [bug-retired-pair-saved-with-newcomers](bug-retired-pair-saved-with-newcomers.md)
+- [bug-router-restarts-cut-network-off](bug-router-restarts-cut-network-off.md)
+- [bug-saved-version-goes-back](bug-saved-version-goes-back.md)
+- [bug-shared-authors-counted-again](bug-shared-authors-counted-again.md)
+- [bug-short-references-hide-ties](bug-short-references-hide-ties.md)
+- [bug-slow-disk-answers-posts-late](bug-slow-disk-answers-posts-late.md)
+- [bug-slow-link-cannot-withdraw-or-leave](bug-slow-link-cannot-withdraw-or-leave.md)
+- [bug-stale-roll-call-hides-post](bug-stale-roll-call-hides-post.md)
+- [bug-stale-votes](bug-stale-votes.md)
+- [bug-strangers-visits-starve-searches](bug-strangers-visits-starve-searches.md)
+- [bug-stream-misses-deletes-of-hidden-authors](bug-stream-misses-deletes-of-hidden-authors.md)
+- [bug-swamped-member-calls-itself-unreachable](bug-swamped-member-calls-itself-unreachable.md)
+- [bug-thin-link-measured-wrongly](bug-thin-link-measured-wrongly.md)
+- [bug-three-returners-flag-a-day](bug-three-returners-flag-a-day.md)
+- [bug-to-me-without-identity](bug-to-me-without-identity.md)
+- [bug-tombstone-hides-post-in-fold](bug-tombstone-hides-post-in-fold.md)
+- [bug-twin-keys-ban-honest-replicas](bug-twin-keys-ban-honest-replicas.md)
+- [bug-undone-edit-is-held](bug-undone-edit-is-held.md)
+- [bug-undone-edit-is-published](bug-undone-edit-is-published.md)
+- [bug-unknown-delete-pending-after-a-stall](bug-unknown-delete-pending-after-a-stall.md)
+- [bug-unmute-undone-by-followed-list](bug-unmute-undone-by-followed-list.md)
+- [bug-upgraded-purge-takes-later-posts](bug-upgraded-purge-takes-later-posts.md)
+- [bug-upnp-gives-up-on-lawful-routers](bug-upnp-gives-up-on-lawful-routers.md)
+- [bug-upnp-renews-old-lan-address](bug-upnp-renews-old-lan-address.md)
+- [bug-withdrawn-mutes-stay-public](bug-withdrawn-mutes-stay-public.md)
+- [bug-write-waits-out-a-freeze](bug-write-waits-out-a-freeze.md)
+- [tests-put-back](tests-put-back.md)
