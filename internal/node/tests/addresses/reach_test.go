@@ -67,7 +67,8 @@ func TestAMemberThatHasNoUploadForKnocksGoesOnStoring(t *testing.T) {
 	var tests atomic.Int64
 	InEmptyWorld(t, func(cfg *node.Config) {
 		cfg.UploadBitsPerSecond = 200_000
-		cfg.Intercept = func(ctx context.Context, code uint8, from peerid.Peer, _ any, next func() (any, error)) (any, error) {
+		cfg.Intercept = func(ctx context.Context, code uint8, from peerid.Peer, _ any, next func() (any,
+			error)) (any, error) {
 			if p := victim.Load(); code == overlay.ReachMethod.Code && p != nil && from.Addr == p.Addr() && tests.Add(1) <= 5 {
 				defer useUpUpkeep(ctx, p)()
 			}
@@ -93,7 +94,8 @@ func useUpUpkeep(ctx context.Context, p *Peer) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var pinging sync.WaitGroup
 	endpoint := p.Client().Endpoint
-	nobody := peerid.Peer{ID: peerid.ID(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey)), Addr: netip.AddrPortFrom(p.Addr().Addr(), 1)}
+	nobody := peerid.Peer{ID: peerid.ID(ed25519.NewKeyFromSeed(make([]byte,
+		ed25519.SeedSize)).Public().(ed25519.PublicKey)), Addr: netip.AddrPortFrom(p.Addr().Addr(), 1)}
 	for range 1000 {
 		pinging.Go(func() { _, _ = overlay.PingMethod.Call(ctx, endpoint, nobody, overlay.Empty{}) })
 	}
