@@ -181,7 +181,7 @@ func TestCallOutlastsACutThatLaterCallsCrossed(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		a, b := n.start(1, Config{}), n.start(2, Config{})
 		start := time.Now()
-		n.set(faults{lose: func(d datagram) bool { return len(d.data) > 500 && time.Since(start) < 20*time.Second }})
+		n.set(faults{lose: func(d datagram) bool { return len(d.data) > 300 && time.Since(start) < 20*time.Second }})
 		var wg sync.WaitGroup
 		wg.Go(func() { a.ask(write, b, order{Cargo: make([]byte, 600)}) })
 		time.Sleep(time.Second)
