@@ -57,8 +57,7 @@ func Serve(c *quorum.Client) {
 	answered, _ := lru.New[wire.TicketSum, struct{}](answeredKept) // fails only for a size below 1
 	serve := func(ctx context.Context, contact peerid.Peer, a wire.Ahead) (letter wire.Letter, err error) {
 		letter.Ticket, letter.Named, letter.Role = a.Ticket.Sum(), a.Named, a.Role
-		listed := c.Overlay.Lists(contact)
-		if !listed && !transport.Proven(ctx) {
+		if !transport.Proven(ctx) && !c.Overlay.MemberReceives(ctx, contact) {
 			return letter, transport.ErrSilent // the page could not leave, and another contact may bring the ticket
 		}
 		if again, _ := answered.ContainsOrAdd(letter.Ticket, struct{}{}); again {
@@ -67,7 +66,7 @@ func Serve(c *quorum.Client) {
 		if !network.IsPublic(a.Reader.Addr.Addr()) && network.IsPublic(contact.Addr.Addr()) {
 			a.Reader.Addr = netip.AddrPort{} // or a stranger could have letters sent into our own network
 		}
-		if err = transport.Readdress(ctx, a.Reader, a.Ticket.Box, listed); err == nil {
+		if err = transport.Readdress(ctx, a.Reader, a.Ticket.Box, true); err == nil {
 			letter.Reply, err = a.Role.Method().CallAs(ctx, c.Endpoint, a.Reader, a.Request())
 		}
 		return letter, err

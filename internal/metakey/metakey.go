@@ -22,6 +22,8 @@ const (
 	// OverlayCopied is there from a start on a copied disk until a baseline is saved,
 	// which then says so itself.
 	OverlayCopied = "overlay/copied"
+	// OverlayUnproven has the places in the saved table whose members have not proven their addresses.
+	OverlayUnproven = "overlay/unproven"
 )
 
 // A replica.

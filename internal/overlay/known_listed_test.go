@@ -9,25 +9,19 @@ import (
 	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
-// Beyond the near view a record is taken on one partner's word, and holders send letters to whoever is listed.
+// Beyond the near view a record is taken on one partner's word, and routes name whoever is listed.
 func TestKnownBugAMadeUpMemberIsListedAtAVictimsAddress(t *testing.T) {
 	simulate(t, 34, func(w *world) {
 		w.prepared(60, 0)
 		liar, others := w.peers[0], slices.Clone(w.peers[1:])
-		var ghosts []*entry
-		liar.mu.Lock()
+		var ghosts []*peer
 		for range 12 {
-			ghost := w.device(false)
-			e := &entry{Record: SignRecord(liar.network, ghost.key, ghost.peer(), 1), pos: w.rules.Position(ghost.peer())}
-			ghosts = append(ghosts, e)
-			liar.table.put(e)
+			ghosts = append(ghosts, w.madeUpBy(liar))
 		}
-		liar.tableChanged()
-		liar.mu.Unlock()
 		time.Sleep(spreadTime)
 		knownbug.Always(t, func() error {
 			for _, p := range others {
-				if slices.ContainsFunc(ghosts, func(e *entry) bool { return p.Lists(e.Peer) }) {
+				if slices.ContainsFunc(ghosts, func(ghost *peer) bool { return p.Lists(ghost.peer()) }) {
 					return errors.New("an address that has answered nobody is listed")
 				}
 			}

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -72,6 +73,7 @@ type snapshot struct {
 	tables   savedTables[Record]
 	baseline *standing.Saved
 	copied   bool
+	unproven []ring.Position // nil if all are
 }
 
 // readSnapshot returns nil if the store holds no state.
@@ -84,6 +86,11 @@ func readSnapshot(st store.Store) (s *snapshot, err error) {
 		s = &snapshot{copied: r.Get(store.Meta, []byte(metakey.OverlayCopied)) != nil}
 		if tables := r.Get(store.Meta, []byte(metakey.OverlayTables)); tables != nil {
 			if err := cbor.Unmarshal(tables, &s.tables); err != nil {
+				return err
+			}
+		}
+		if unproven := r.Get(store.Meta, []byte(metakey.OverlayUnproven)); unproven != nil {
+			if err := cbor.Unmarshal(unproven, &s.unproven); err != nil {
 				return err
 			}
 		}
@@ -172,6 +179,7 @@ func (o *Overlay) restoreTable(s *snapshot, now time.Duration) {
 			t.put(e)
 		}
 	}
+	o.restoreProofs(s)
 }
 
 func (o *Overlay) saveSoon() {
@@ -213,7 +221,7 @@ func (o *Overlay) save(all bool) error {
 		s = o.shelfToSave()
 	} else {
 		if s.own = o.ownToSave(); withTables {
-			s.tables = o.tablesToSave()
+			s.tables, s.unproven = o.tablesToSave(), o.table.unproven()
 		}
 		if withBaseline {
 			s.baseline = new(standing.Saved)
@@ -235,7 +243,7 @@ func (o *Overlay) save(all bool) error {
 		if err := put(w, metakey.OverlayBaseline, s.baseline); err != nil || !withTables {
 			return err
 		}
-		return put(w, metakey.OverlayTables, s.tables)
+		return errors.Join(put(w, metakey.OverlayTables, s.tables), put(w, metakey.OverlayUnproven, s.unproven))
 	})
 	o.mu.Lock()
 	defer o.mu.Unlock()

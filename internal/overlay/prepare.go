@@ -109,7 +109,8 @@ func Prepare(w store.Writer, r *Roster, self peerid.Peer, rng *rand.Rand, rtt fu
 	if err := put(w, metakey.OverlayOwn, own); err != nil {
 		return err
 	}
-	return put(w, metakey.OverlayTables, tables)
+	unproven := []ring.Position{} // in a network that is in use, every member has brought tickets
+	return cmp.Or(put(w, metakey.OverlayTables, tables), put(w, metakey.OverlayUnproven, unproven))
 }
 
 // contactsFor fills gaps by the rule that a running peer follows.
