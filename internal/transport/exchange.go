@@ -76,7 +76,9 @@ type exchange struct {
 	failure  frameType
 	owed     pieceSet // of the reply, to send as credit allows
 	sent     int      // pieces, resends included
-	prepaid  int      // bytes taken from the budget and not yet sent
+	sizing   sizing
+	lacks    int // the first piece that the caller last asked for
+	prepaid  int // bytes taken from the budget and not yet sent
 
 	answered []fingerprint // of the packets that drew pieces, so no more of them than sent
 

@@ -55,14 +55,27 @@ func (e *evictedCalls) add(sender peerid.ID, call datedCall) {
 	e.young[sender] = call
 }
 
+// remembered is how far behind the clock those dates begin that no earlier run has taken. It is negative just after
+// a restart, since the last run took dates that were ahead.
+func (e *Endpoint) remembered(running time.Duration) time.Duration {
+	if e.restarted {
+		running -= maxAhead
+	}
+	return min(running, maxBehind)
+}
+
 // isFresh reports whether a new exchange cannot be a recording of one that has been forgotten.
 func (e *Endpoint) isFresh(x *exchange, running time.Duration) bool {
 	now := e.clock()
-	return x.date >= now.Add(-min(running, maxBehind)).UnixMilli() && x.date <= now.Add(maxAhead).UnixMilli() &&
+	return x.date >= now.Add(-e.remembered(running)).UnixMilli() && x.date <= now.Add(maxAhead).UnixMilli() &&
 		datedCall{x.date, x.key.call}.after(e.exchanges.evicted.newest(x.key.sender))
 }
 
 // freshDate is a date with which a sender's next call would be run.
 func (e *Endpoint) freshDate(sender peerid.ID) int64 {
-	return max(e.clock().UnixMilli(), e.exchanges.evicted.newest(sender).date+1)
+	date := e.clock()
+	if least := -e.remembered(e.now()); least > 0 {
+		date = date.Add((least + maxAhead) / 2)
+	}
+	return max(date.UnixMilli(), e.exchanges.evicted.newest(sender).date+1)
 }

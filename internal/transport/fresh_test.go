@@ -34,21 +34,34 @@ func TestARecordedRequestDoesNotRunAgainAfterARestart(t *testing.T) {
 	}
 }
 
-func TestKnownBugARequestFromAFastClockRunsAgainAfterAQuickRestart(t *testing.T) {
-	inNetwork(t, func(t *testing.T, n *testNetwork) {
-		a, b := n.start(1, offBy(2*time.Second)), n.start(2, Config{})
-		a.ask(ping, b, order{})
-		recorded := n.takeLog()
-		_, _ = a.Close(), b.Close()
-		b = n.start(2, Config{})
-		replay(recorded, a.peer.Addr, n.listen(testAddr(3)))
-		knownbug.Always(t, func() error {
-			if b.Stats().Served > 0 {
-				return errors.New("the request has run again")
+func TestARequestFromAFastClockDoesNotRunAgainAfterAQuickRestart(t *testing.T) {
+	for _, ahead := range []time.Duration{time.Second, 2 * time.Second, maxAhead} {
+		inNetwork(t, func(t *testing.T, n *testNetwork) {
+			a, b := n.start(1, offBy(ahead)), n.start(2, Config{})
+			a.ask(ping, b, order{})
+			recorded := n.takeLog()
+			_, _ = a.Close(), b.Close()
+			b = n.start(2, Config{Restarted: true})
+			for range 5 {
+				replay(recorded, a.peer.Addr, n.listen(testAddr(3)))
+				time.Sleep(time.Second)
 			}
-			return nil
+			if b.Stats().Served > 0 {
+				t.Errorf("a request that was dated %v ahead has run again", ahead)
+			}
 		})
-	})
+	}
+}
+
+func TestARestartCostsItsFirstCallersOneRoundTrip(t *testing.T) {
+	for after, trips := range map[time.Duration]int{0: 2, maxAhead - time.Second: 2, maxAhead: 1} {
+		inNetwork(t, func(t *testing.T, n *testNetwork) {
+			a, b := n.start(1, Config{}), n.start(2, Config{Restarted: true})
+			time.Sleep(after)
+			wantTrips(t, "a call", a.ask(ping, b, order{}), trips)
+			wantTrips(t, "the next", a.ask(ping, b, order{}), 1)
+		})
+	}
 }
 
 func TestARecordedRequestDoesNotRunAgainOnceItsSenderIsForgotten(t *testing.T) {
@@ -92,4 +105,20 @@ func TestAWrongClockCostsOneRoundTrip(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownBugARequestFromAVeryFastClockRunsAgainWhenItsDateComes(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		a, b := n.start(1, offBy(time.Minute)), n.start(2, Config{})
+		a.ask(ping, b, order{})
+		recorded := n.takeLog()
+		time.Sleep(time.Minute)
+		replay(recorded, a.peer.Addr, n.listen(testAddr(3)))
+		knownbug.Always(t, func() error {
+			if b.Stats().Served > 1 {
+				return errors.New("the request has run again")
+			}
+			return nil
+		})
+	})
 }

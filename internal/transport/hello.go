@@ -55,7 +55,7 @@ func Hello(ctx context.Context, conn PacketConn, secret Secret, addrs ...netip.A
 	var sendErr error
 	welcome, err := g.greet(ctx, nil, func(hello []byte, to netip.AddrPort) {
 		send := func(to netip.AddrPort) (int, error) { return conn.WriteToUDPAddrPort(hello, to) }
-		if err := sendOrTranslate(to, send); err != nil {
+		if err := sendOrTranslate(to, send); err != nil && !nat64.Contains(to.Addr()) { // few hosts have a translator
 			sendErr = err
 		}
 	})
@@ -114,7 +114,11 @@ func newGreeter(secret Secret, addrs []netip.AddrPort) *greeter {
 func (g *greeter) greet(ctx context.Context, closed <-chan struct{}, send func([]byte, netip.AddrPort)) (Welcome, error) {
 	for delay := firstHelloDelay; ; delay = min(2*delay, maxHelloDelay) {
 		for i, addr := range g.addrs {
-			send(g.secret.hello(g.firstCall+uint64(i)), unmap(addr))
+			if hello := g.secret.hello(g.firstCall + uint64(i)); delay == firstHelloDelay {
+				send(hello, unmap(addr))
+			} else {
+				sendBothWays(hello, unmap(addr), send)
+			}
 		}
 		select {
 		case r := <-g.result:

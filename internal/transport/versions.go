@@ -92,7 +92,9 @@ func (e *Endpoint) noteUnreadCall(from netip.AddrPort, size int) {
 // probeCaller follows up a call that could not be read, with no more than its size has earned.
 func (e *Endpoint) probeCaller(from netip.AddrPort, size int) {
 	if amplification*size >= wireBytes(helloBytes, from) {
-		e.probeVersion(from)
+		if hello := e.probe(from); hello != nil {
+			e.sendHello(hello, from)
+		}
 	}
 }
 
@@ -108,22 +110,24 @@ func (e *Endpoint) probeIfDeaf(c *call) {
 	e.mu.Lock()
 	deaf := c.rounds > 1 && c.within == nil && e.now()-e.versions.answeredAt > probeEvery
 	e.mu.Unlock()
-	if deaf {
-		e.probeVersion(c.to)
+	if !deaf {
+		return
+	}
+	if hello := e.probe(c.to); hello != nil {
+		sendBothWays(hello, c.to, e.sendHello)
 	}
 }
 
-func (e *Endpoint) probeVersion(addr netip.AddrPort) {
+// probe returns the hello to send to addr, or nil if it is too soon for another.
+func (e *Endpoint) probe(addr netip.AddrPort) []byte {
 	e.mu.Lock()
+	defer e.mu.Unlock()
 	v := &e.versions
 	if !pace(&v.probedAt, e.now(), probeEvery) {
-		e.mu.Unlock()
-		return
+		return nil
 	}
 	v.probed, v.call = addr, randomCallID()
-	hello := e.keys.secret.hello(v.call)
-	e.mu.Unlock()
-	e.sendHello(hello, addr)
+	return e.keys.secret.hello(v.call)
 }
 
 // noteVersion learns from a welcome that answers a hello of ours.
