@@ -123,7 +123,8 @@ func (k *handoverKeeper) moveAll(s shard.Shard, by []shard.Handover, all []*post
 	own, rest := map[shard.Shard][]*posting.Record{}, map[shard.Shard][]*posting.Record{}
 	items := map[posting.ID]reconcile.Item{}
 	for _, record := range all {
-		if len(k.r.uncleared(&shard.Entry{Shard: s, Record: record})) == 0 { // its duty is handed on only with it
+		versions := k.r.withLosers(&shard.Entry{Shard: s, Record: record})
+		if len(versions) == 1 { // its duty is handed on only with it
 			items[record.ID] = reconcile.Item{Key: shard.KeyAt(s.Position(), record.ID), Sum: record.Sum}
 		}
 		loads := rest
@@ -133,7 +134,7 @@ func (k *handoverKeeper) moveAll(s shard.Shard, by []shard.Handover, all []*post
 		for i, h := range shard.Covering(by, s.OrderOf(record.ID)) {
 			// What a record supersedes may have gone by any of several rival hand-overs.
 			if child := s.Child(h, record.ID.Order()); i == 0 || record.Kind != posting.Post {
-				loads[child] = append(loads[child], record)
+				loads[child] = append(loads[child], versions...)
 			}
 		}
 	}

@@ -49,10 +49,15 @@ func (r *Replica) take(from peerid.Peer, fetched *wire.Fetched, of *piece) (last
 			entries = append(entries, e)
 		}
 	}
-	if err := r.inherit(fetched); err != nil {
-		return last, 0, err
+	return last, len(entries), r.keepCopies(entries, fetched, of != nil && len(entries) > bulkAbove)
+}
+
+// keepCopies keeps some of a reply's entries, and the duties that come with them.
+func (r *Replica) keepCopies(entries []shard.Entry, of *wire.Fetched, bulk bool) error {
+	if err := r.inherit(of); err != nil {
+		return err
 	}
-	return last, len(entries), r.keep(entries, of != nil && len(entries) > bulkAbove)
+	return r.keep(entries, bulk)
 }
 
 // examine verifies an entry from a neighbour, unless it is of no use here.

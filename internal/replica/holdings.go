@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/reconcile"
@@ -40,8 +41,8 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 		if err := check(w); err != nil {
 			return err
 		}
-		for i := range entries {
-			e := &entries[i]
+		for left := slices.Clip(entries); len(left) > 0; left = left[1:] {
+			e := &left[0]
 			key, value := e.Encode()
 			wins, rival, err := against(w.Get(store.Postings, key[:]), e)
 			if err == nil && rival != nil {
@@ -61,6 +62,9 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 			}
 			if err != nil {
 				return err
+			}
+			if tombstone, due := recalled(w, e); due {
+				left = append(left, tombstone)
 			}
 		}
 		if len(keys) > 0 {

@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"context"
 	"slices"
+	"sync"
 
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -80,6 +83,52 @@ func (r *Replica) inherit(fetched *wire.Fetched) error {
 		r.beginDuties(owed)
 	}
 	return err
+}
+
+// inheritFromFellows comes before a writer's tombstone is kept without its post. Nothing would copy the duty afterwards.
+func (r *Replica) inheritFromFellows(ctx context.Context, e *shard.Entry) {
+	if e.Record.Kind != posting.Tombstone || e.Shard.Content() != shard.Posts || r.holds(e.Key()) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.fellowPatience())
+	defer cancel()
+	method, fetch := wire.FetchMethod, wire.Fetch{Keys: []shard.Key{e.Key()}, Urgency: wire.Vital}
+	method.Class = transport.Publish
+	var asking sync.WaitGroup
+	for _, fellow := range r.RoleAt(e.Shard.Position()).Set {
+		if fellow.ID == r.self {
+			continue
+		}
+		asking.Go(func() {
+			fetched, err := method.Call(ctx, r.Endpoint, fellow, fetch)
+			if err != nil {
+				return
+			}
+			if _, _, err := r.take(fellow, &fetched, nil); err == nil && r.knowsTermsOf(e) {
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+}
+
+// knowsTermsOf reports whether this peer has a tombstone's post, in the shard or in a duty.
+func (r *Replica) knowsTermsOf(tombstone *shard.Entry) bool {
+	hasPost := func(tx store.Reader) bool {
+		return deletes(tombstone.Record, recordIn(tx, tombstone.Shard, tombstone.Record.ID))
+	}
+	return store.Peek(r.Store, hasPost) || len(r.uncleared(tombstone)) > 0
+}
+
+// withLosers puts before an entry's record the versions that it has yet to displace.
+// A child that is sent them all takes on the duty.
+func (r *Replica) withLosers(e *shard.Entry) (versions []*posting.Record) {
+	for _, raw := range r.uncleared(e) {
+		if loser, err := posting.Parse(raw); err == nil && (&shard.Entry{Shard: e.Shard, Record: loser}).Check() == nil {
+			versions = append(versions, loser)
+		}
+	}
+	return append(versions, e.Record)
 }
 
 // authorsEntries returns, by ID, the entries that are in their authors' shards and in our window.

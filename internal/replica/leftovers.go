@@ -13,9 +13,10 @@ import (
 
 // A rename leaves the whole new profile in the shards of the old names, and only the device that made it knows of these
 // leftovers. So that a removal from any device erases them, their first replica looks up the present version now and then.
+// It does the same for a recall, whose post may lie in a shard that its holders do not hold.
 
 const (
-	// Each step is followed by leftoverPause. It looks up one profile at most, and reads up to leftoverStep entries.
+	// Each step is followed by leftoverPause. It looks up one record at most, and reads up to leftoverStep entries.
 	leftoverPause = 20 * time.Second
 	leftoverStep  = 512
 )
@@ -46,9 +47,13 @@ func (p *leftoverPass) step() (more bool) {
 	lookedUp := false
 	for _, e := range leftovers {
 		present, known := p.present[e.Record.Author]
-		if !known && lookedUp {
+		if (!known || isRecall(&e)) && lookedUp {
 			p.next, more = e.Key(), true
 			break
+		}
+		if isRecall(&e) {
+			lookedUp = p.seekRecalled(e.Record)
+			continue
 		}
 		if !known {
 			present, _ = p.Find(p.ctx, shard.Author(e.Record.Author, shard.People), e.Record.ID) // any later version is better
@@ -62,7 +67,7 @@ func (p *leftoverPass) step() (more bool) {
 	return more
 }
 
-// read returns the next leftovers that are ours to see to. Of a shard that holds no profiles it reads one entry.
+// read returns the next leftovers that are ours to see to. Of a shard that holds no profiles or recalls it reads one entry.
 func (p *leftoverPass) read() (leftovers []shard.Entry, more bool) {
 	_ = p.Store.View(func(tx store.Reader) error { // a failed store ends the pass
 		for range leftoverStep {
@@ -70,8 +75,9 @@ func (p *leftoverPass) read() (leftovers []shard.Entry, more bool) {
 			from := p.next
 			tx.Ascend(store.Postings, from[:], nil, func(key, value []byte) bool {
 				at, id := shard.SplitKey(key)
-				s := p.table.Load().at(at)
-				if shard.Value(value).Shard(at).Content() != shard.People || id.Compare(shard.Top()) >= 0 || s == nil || s.Named.Rank(p.self) != 0 {
+				s, content := p.table.Load().at(at), shard.Value(value).Shard(at).Content()
+				hasNone := content != shard.People && content != shard.Recalls
+				if hasNone || id.Compare(shard.Top()) >= 0 || s == nil || s.Named.Rank(p.self) != 0 {
 					p.next, more = shard.KeyAt(at+1, posting.ID{}), at != math.MaxUint64
 					return false
 				}
@@ -91,5 +97,5 @@ func (p *leftoverPass) read() (leftovers []shard.Entry, more bool) {
 }
 
 func isLeftover(e *shard.Entry) bool {
-	return e.Record != nil && !e.Record.IsRemoval() && !e.IsAtOwnTerm()
+	return isRecall(e) || e.Record != nil && e.Shard.Content() == shard.People && !e.Record.IsRemoval() && !e.IsAtOwnTerm()
 }

@@ -154,7 +154,7 @@ func (v *visitor) fetch(ctx context.Context, request wire.Fetch) (last shard.Key
 			return last, 0, ctx.Err()
 		}
 	}
-	return last, int(fetched.Rest), v.keep(taken, len(taken) > bulkAbove)
+	return last, int(fetched.Rest), v.keepCopies(taken, &fetched, len(taken) > bulkAbove)
 }
 
 // weigh reports whether to keep an entry. If we lack it and may not, its shard is lacking.

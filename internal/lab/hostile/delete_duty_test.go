@@ -13,37 +13,129 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
+// stubbornWord returns a word that takes no tombstones, and of which none of some members is a replica.
+func (w *world) stubbornWord(apart []*device) string {
+	text, isApart := word, func(d *device) bool { return slices.Contains(apart, d) }
+	for slices.ContainsFunc(w.replicas(shard.Word(text).Shard), isApart) {
+		text += "s"
+	}
+	refuse := on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) {
+		if posting.KindOf(c.request.Body.Record) == posting.Tombstone {
+			return wire.Reply[wire.Written]{}, nil
+		}
+		return c.honest()
+	})
+	w.corrupt(w.replicas(shard.Word(text).Shard), makeExcuses(), []trick{refuse})
+	return text
+}
+
+// abandonDelete has the writer leave with a delete pending.
+func (w *world) abandonDelete(id string) {
+	if state := must(w.writer.Delete(w.ctx, id, "")); state != api.Pending {
+		w.Fatalf("the delete is %q", state)
+	}
+	w.check(w.writer.Close())
+}
+
+func (w *world) stopInTurn(members []*device) {
+	for _, d := range members {
+		time.Sleep(3 * due)
+		w.check(d.Close())
+	}
+	time.Sleep(3 * due)
+}
+
+// expectRepeatToWait repeats the delete of a post that a word still shows, on another device.
+func (w *world) expectRepeatToWait(id, text string) {
+	must(w.reader.CreateIdentity(w.ctx, "shared", node.SecretOf(w.writer.Key)))
+	state := must(w.reader.Delete(w.ctx, id, "shared"))
+	time.Sleep(due)
+	if found, partial := w.search(w.reader, text); state == api.Saved && !partial && len(found) > 0 {
+		w.Error("a whole answer has a post whose delete was called saved")
+	}
+}
+
 // None of the holders that saw the delete begin is left.
 func TestARepeatedDeleteWaitsForItsTermsThoughItsHoldersHaveChanged(t *testing.T) {
 	simulate(t, 24, func(w *world) {
-		members := w.from(shard.Author(w.writer.author(), shard.Posts).Home)
-		text := word
-		for slices.ContainsFunc(w.replicas(shard.Word(text).Shard), func(d *device) bool { return slices.Contains(members[:2*overlay.RoutePeers], d) }) {
-			text += "s"
-		}
-		w.corrupt(w.replicas(shard.Word(text).Shard), makeExcuses(), []trick{on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) {
-			if posting.KindOf(c.request.Body.Record) == posting.Tombstone {
-				return wire.Reply[wire.Written]{}, nil
-			}
-			return c.honest()
-		})})
+		members := w.from(w.writersShard().Home)
+		text := w.stubbornWord(members[:2*overlay.RoutePeers])
 		w.start()
 		post := must(w.writer.Publish(w.ctx, api.Draft{Text: text}))
 		time.Sleep(due)
-		if state := must(w.writer.Delete(w.ctx, post.ID, "")); state != api.Pending {
-			w.Fatalf("the delete is %q", state)
+		w.abandonDelete(post.ID)
+		w.stopInTurn(members[:overlay.RoutePeers])
+		w.expectRepeatToWait(post.ID, text)
+	})
+}
+
+func (w *world) writersKey() posting.Signer {
+	return posting.Signer{Network: w.rules.ID(), Secret: w.writer.Key}
+}
+
+// plantOnHolders stores entries as if they had been saved long ago.
+func (w *world) plantOnHolders(entries ...shard.Entry) {
+	for _, e := range entries {
+		w.plant(w.from(e.Shard.Position())[:7], e)
+	}
+}
+
+// splitWritersShard hands the posts of some hours ago to a child that shares no holder with the home.
+func (w *world) splitWritersShard() (child shard.Shard, date time.Time) {
+	home := w.writersShard()
+	for date = time.Now().Add(-3 * time.Hour); ; date = date.Add(-time.Hour) {
+		h := shard.Handover{Range: shard.RangeAt(posting.OrderAt(date), 33)}
+		if child = home.Child(h, posting.OrderAt(date)); w.liesApart(home, child) {
+			w.plantOnHolders(shard.Entry{Shard: home, Handover: h})
+			return child, date
 		}
-		w.check(w.writer.Close())
-		for _, d := range members[:overlay.RoutePeers] {
-			time.Sleep(3 * due)
-			w.check(d.Close())
+	}
+}
+
+func (w *world) liesApart(a, b shard.Shard) bool {
+	isNear := func(d *device) bool { return slices.Contains(w.from(a.Position())[:overlay.RoutePeers], d) }
+	return !slices.ContainsFunc(w.from(b.Position())[:overlay.RoutePeers], isNear)
+}
+
+// The post and its tombstone meet in a child of the author's shard, which then splits in turn.
+func TestTheDutyOfADeleteMovesWithItsTombstone(t *testing.T) {
+	simulate(t, 36, func(w *world) {
+		child, date := w.splitWritersShard()
+		order := posting.OrderAt(date)
+		h := shard.Handover{Range: shard.RangeAt(order, 35)}
+		for !w.liesApart(child, child.Child(h, order)) {
+			h.Range = shard.RangeAt(order, h.Range.Depth+1)
 		}
-		time.Sleep(3 * due)
-		must(w.reader.CreateIdentity(w.ctx, "shared", node.SecretOf(w.writer.Key)))
-		state := must(w.reader.Delete(w.ctx, post.ID, "shared"))
+		text := w.stubbornWord(slices.Concat(w.replicas(w.writersShard()), w.replicas(child), w.replicas(child.Child(h, order))))
+		post, holders := must(w.writersKey().Post(date, text)), w.from(child.Position())
+		w.plantOnHolders(shard.Entry{Shard: shard.Word(text).Shard, Record: post}, shard.Entry{Shard: child, Handover: h})
+		w.plant(holders[:6], shard.Entry{Shard: child, Record: must(w.writersKey().Tombstone(post.ID))})
+		w.plant(holders[6:7], shard.Entry{Shard: child, Record: post})
+		w.start()
+		time.Sleep(2 * time.Minute)
+		w.expectRepeatToWait(post.ID.String(), text)
+	})
+}
+
+// Two replicas miss the post, and get its tombstone before they have copied it. Those that had the post then leave.
+func TestAReplicaThatMissedAPostTakesOnTheDutyOfItsDelete(t *testing.T) {
+	simulate(t, 24, func(w *world) {
+		members := w.from(w.writersShard().Home)
+		text := w.stubbornWord(members[:2*overlay.RoutePeers])
+		w.start()
+		post := must(w.writersKey().Post(time.Now(), text))
+		w.plantOnHolders(shard.Entry{Shard: shard.Word(text).Shard, Record: post})
+		w.plant(members[:3], shard.Entry{Shard: w.writersShard(), Record: post})
+		w.abandonDelete(post.ID.String())
 		time.Sleep(due)
-		if found, partial := w.search(w.reader, text); state == api.Saved && !partial && len(found) > 0 {
-			w.Error("a whole answer has a post whose delete was called saved")
+		for rank, d := range members[:7] {
+			fetch := wire.Fetch{Keys: []shard.Key{shard.KeyAt(w.writersShard().Home, post.ID)}}
+			copied := must(wire.FetchMethod.Call(w.ctx, w.reader.Client().Endpoint, d.peer(), fetch))
+			if len(copied.Entries) != 1 || len(copied.Displaced) != 1 {
+				w.Errorf("holder %d hands on %d tombstones with %d duties", rank, len(copied.Entries), len(copied.Displaced))
+			}
 		}
+		w.stopInTurn(slices.Concat(members[:3], members[5:7]))
+		w.expectRepeatToWait(post.ID.String(), text)
 	})
 }

@@ -59,3 +59,15 @@ func TestKillingEveryHolderOfALargeRangeAsStatusAllowsLosesNothing(t *testing.T)
 		}
 	})
 }
+
+func TestACutDoesNotEndAWaitWithLastCopies(t *testing.T) {
+	withALargeRange(t, func(c *Calendar, holders []*Peer) {
+		time.AfterFunc(5*time.Second, func() {
+			for _, p := range holders {
+				Offline(p, true)
+				time.AfterFunc(2*time.Minute, func() { Offline(p, false) })
+			}
+		})
+		shutDown(c.World, holders, true)
+	})
+}

@@ -1,0 +1,51 @@
+package hostile
+
+import (
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+func (w *world) recallOf(id posting.ID) shard.Entry {
+	return shard.Entry{Shard: shard.Author(w.writer.author(), shard.Recalls), Record: must(w.writersKey().Tombstone(id))}
+}
+
+func (w *world) expectNoPostOfTheWriter() {
+	w.Helper()
+	for _, query := range []string{word, "from:" + w.writer.author().String()} {
+		if found, partial := w.search(w.reader, query); partial || len(found) > 0 {
+			w.Errorf("%s finds %d posts (partial: %t)", query, len(found), partial)
+		}
+	}
+}
+
+// The holders are as a cut leaves them, and neither the post's device nor the delete's returns.
+func TestAPostAndItsRecallThatMeetByRepairEndInADelete(t *testing.T) {
+	for name, holders := range map[string]struct{ post, recall int }{"the post": {1, 7}, "the recall": {7, 1}} {
+		t.Run(name+" is copied", func(t *testing.T) {
+			simulate(t, 16, func(w *world) {
+				members, post := w.from(w.writersShard().Home), must(w.writersKey().Post(time.Now(), word))
+				w.plantOnHolders(shard.Entry{Shard: wordShard(), Record: post})
+				w.plant(members[:holders.post], shard.Entry{Shard: w.writersShard(), Record: post})
+				w.plant(members[:holders.recall], w.recallOf(post.ID))
+				w.start()
+				time.Sleep(2 * due)
+				w.expectNoPostOfTheWriter()
+			})
+		})
+	}
+}
+
+func TestARecallFindsItsPostWhereTheAuthorsShardHasSplit(t *testing.T) {
+	simulate(t, 20, func(w *world) {
+		child, date := w.splitWritersShard()
+		post := must(w.writersKey().Post(date, word))
+		w.plantOnHolders(shard.Entry{Shard: wordShard(), Record: post}, shard.Entry{Shard: child, Record: post})
+		w.plantOnHolders(w.recallOf(post.ID))
+		w.start()
+		time.Sleep(time.Minute)
+		w.expectNoPostOfTheWriter()
+	})
+}
