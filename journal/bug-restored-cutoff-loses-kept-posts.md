@@ -1,5 +1,7 @@
 # A restored cutoff lost the posts that a cancelled purge had left
 
+Replaced by [restoring cutoffs last](bug-purge-on-lone-side-holds-nothing.md).
+
 **Found by** an independent, model-run test of recent fixes.
 
 **How it showed.** In virtual time, an author on a side that had retired the rest cancelled a purge with 30 posts left. After the sides met, a whole answer had none of them.

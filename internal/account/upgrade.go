@@ -19,8 +19,7 @@ import (
 const reindexEvery = 30 * time.Second
 
 // ReindexProfiles saves again each profile of this peer's identities that is found by its username
-// alone, so that its other names find it too. It goes on in the background until none is left,
-// and so do the posts that lack terms.
+// alone, so that its other names find it too. It goes on in the background until none is left.
 func (a *Account) ReindexProfiles() {
 	left := slices.DeleteFunc(a.keyring.list(), func(identity api.Identity) bool {
 		key, _ := posting.ParseKey(identity.Key) // the keyring wrote it
@@ -29,7 +28,6 @@ func (a *Account) ReindexProfiles() {
 		versions := append(slices.Concat(sent, unsent), seen)
 		return !slices.ContainsFunc(versions, func(p *posting.Record) bool { return p != nil && p.UsernameOnly })
 	})
-	a.chores.Go(func() { a.publisher.Respell(a.ctx) })
 	a.chores.Go(func() {
 		for len(left) > 0 && async.Sleep(a.ctx, reindexEvery) {
 			left = slices.DeleteFunc(left, func(identity api.Identity) bool { return a.reindex(a.ctx, identity) })

@@ -10,8 +10,6 @@ const (
 	LastSent = "node/sent"
 	// NetworkSecret is there in a closed network.
 	NetworkSecret = "node/secret"
-	// Respelled says that no post which an earlier release stored here lacks a term.
-	Respelled = "node/respelled"
 )
 
 // The overlay.
@@ -59,6 +57,10 @@ const (
 	// Cards is about the cards for posts that the first release left in a store.
 	Cards         = "cards"
 	SignersPrefix = "signers/"
+	// LatePrefix comes before the key of each post that may lack late terms.
+	// LateTermsNoted says that those which an earlier release stored here have been listed so.
+	LatePrefix     = "late/"
+	LateTermsNoted = "replica/late-noted"
 
 	backdatedPrefix = "backdated/"
 )

@@ -22,7 +22,6 @@ import (
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/replica"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -52,7 +51,7 @@ func (s self) put(w store.Writer) error {
 		err = w.Put(store.Meta, []byte(metakey.NetworkSecret), s.secret)
 	}
 	return cmp.Or(err, w.Put(store.Meta, []byte(metakey.Self), encoded),
-		replica.MarkCardsDone(w), publish.MarkRespelled(w))
+		replica.MarkCardsDone(w), replica.MarkLateTermsNoted(w))
 }
 
 func loadSelf(st store.Store) (s self, found bool, err error) {

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -33,40 +34,77 @@ var unhurried = overlay.RouteOptions{Class: transport.Publish, Sparing: true}
 
 // Restore returns when the records that this store has in some shards are saved in all of theirs, or ctx ends.
 func (p *Publisher) Restore(ctx context.Context, in func(shard.Shard) bool) {
-	// A recall is only a part of a pending delete, which its device repeats or has cancelled.
-	// A cutoff would shut out the saved posts that its purge has left.
-	left, _ := p.holdings(func(e *shard.Entry) bool { // a store that has failed has none
+	// A store that has failed has no holdings.
+	left, _ := p.holdings(func(e *shard.Entry) bool {
 		return in(e.Shard) && e.Record.Kind != posting.Claim && e.Shard.Content() != shard.Recalls
 	})
 	slices.Reverse(left) // the newest are the likeliest to be lacking
-	p.completeAll(ctx, left, shard.TermsOf)
+	if p.completeAll(ctx, left, shard.TermsOf) {
+		p.restoreCutoffs(ctx, in)
+	}
+}
+
+// restoreCutoffs comes after the posts, since a cutoff would shut out those that its purge has left.
+// A recall is not restored: it is only a part of a pending delete, which its device repeats or has cancelled.
+func (p *Publisher) restoreCutoffs(ctx context.Context, in func(shard.Shard) bool) {
+	cutoffs, _ := p.holdings(func(e *shard.Entry) bool {
+		return in(e.Shard) && e.Shard.Content() == shard.Recalls && e.Shard.IsHome() && e.Record.ID.IsCutoff()
+	})
+	for _, h := range cutoffs {
+		cutoff := store.Peek(p.Store, h.recordIn)
+		if cutoff != nil && !p.hasHandedOver(cutoff.Author) && async.Sleep(ctx, completePause) {
+			j, end := p.errand(ctx, task{Record: cutoff.Raw}, cutoff)
+			j.runUntil(finishing)
+			end()
+		}
+	}
+}
+
+// hasHandedOver reports whether some of an author's posts lie on other peers, which may have yet to restore them.
+func (p *Publisher) hasHandedOver(author posting.Key) bool {
+	home := shard.Author(author, shard.Posts).Home
+	first, last := shard.KeyAt(home, shard.Top().Next()), shard.KeyAt(home, posting.LastAt(math.MaxUint64))
+	return store.Peek(p.Store, func(tx store.Reader) (found bool) {
+		tx.Ascend(store.Postings, first[:], last[:], func(_, _ []byte) bool {
+			found = true
+			return false
+		})
+		return found
+	})
 }
 
 // completeAll reports false if ctx ends first.
 func (p *Publisher) completeAll(ctx context.Context, left []holding, terms termsOf) bool {
-	for len(left) > 0 && p.awaitNextPeriod(ctx) {
-		var tries errgroup.Group
-		tries.SetLimit(completedAtOnce)
-		done := make([]bool, len(left))
-		for i := range left {
-			if !async.Sleep(ctx, completePause) {
-				break
-			}
-			tries.Go(func() error {
-				done[i] = p.complete(ctx, left[i], terms)
-				return nil
-			})
-		}
-		_ = tries.Wait() // none fails
-		var again []holding
-		for i, h := range left {
-			if !done[i] {
-				again = append(again, h)
-			}
-		}
-		left = again
+	for len(left) > 0 && ctx.Err() == nil {
+		_, left = p.completeEach(ctx, left, terms)
 	}
 	return len(left) == 0
+}
+
+// completeEach makes one try at each, from the next period on.
+func (p *Publisher) completeEach(ctx context.Context, all []holding, terms termsOf) (completed, left []holding) {
+	p.awaitNextPeriod(ctx)
+	var tries errgroup.Group
+	tries.SetLimit(completedAtOnce)
+	done := make([]bool, len(all))
+	for i := range all {
+		if !async.Sleep(ctx, completePause) {
+			break
+		}
+		tries.Go(func() error {
+			done[i] = p.complete(ctx, all[i], terms)
+			return nil
+		})
+	}
+	_ = tries.Wait() // none fails
+	for i, h := range all {
+		if done[i] {
+			completed = append(completed, h)
+		} else {
+			left = append(left, h)
+		}
+	}
+	return completed, left
 }
 
 func (p *Publisher) awaitNextPeriod(ctx context.Context) bool {
@@ -106,7 +144,7 @@ func (p *Publisher) completeVersion(ctx context.Context, h holding, record *post
 	if record.Kind == posting.Card {
 		return j.deliverCard(record) == nil
 	}
-	admission := j.admitStored(lacking)
+	admission := j.admitStored(h, lacking)
 	if admission == nil {
 		return false
 	}
@@ -126,7 +164,7 @@ func (p *Publisher) completeVersion(ctx context.Context, h holding, record *post
 }
 
 // admitStored returns an admission, or nil. Only a post needs a loan once its author's shard has it.
-func (j *job) admitStored(lacking []ring.Position) *wire.Admission {
+func (j *job) admitStored(h holding, lacking []ring.Position) *wire.Admission {
 	if j.record.Kind != posting.Post {
 		if asked := j.ask(j.record, j.period(), nil); !lacked(asked.err) {
 			return asked.admission
@@ -136,7 +174,11 @@ func (j *job) admitStored(lacking []ring.Position) *wire.Admission {
 	if !j.awaitLoans(j.ctx) {
 		return nil
 	}
-	return j.borrow(j.ctx, j.record, lacking[j.Rand.IntN(len(lacking))])
+	lend := wire.Lend{Record: j.record.Raw, Period: j.lastPeriod(), Lacking: lacking[j.Rand.IntN(len(lacking))]}
+	if in := store.Peek(j.Store, h.entryIn).Shard; !in.IsHome() {
+		lend.Child = &in
+	}
+	return j.borrow(j.ctx, j.record, lend)
 }
 
 // survey returns a record's deliveries to some terms, and the homes of those that are not known to be saved.
@@ -183,8 +225,7 @@ func (p *Publisher) IsSaved(ctx context.Context, home shard.Shard, record *posti
 }
 
 // borrow returns an admission on a lapsed slot of the record's author, or nil.
-func (p *Publisher) borrow(ctx context.Context, record *posting.Record, lacking ring.Position) *wire.Admission {
-	lend := wire.Lend{Record: record.Raw, Period: p.lastPeriod(), Lacking: lacking}
+func (p *Publisher) borrow(ctx context.Context, record *posting.Record, lend wire.Lend) *wire.Admission {
 	gate := shard.Author(record.Author, shard.Claims).Home
 	round := quorum.Begin(ctx, p.Client, gate, unhurried, quorum.Call(p.Client, wire.LendMethod, lend))
 	defer round.Close()

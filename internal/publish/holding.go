@@ -53,9 +53,11 @@ func (h holding) with(tx store.Reader, e *shard.Entry) holding {
 }
 
 // recordIn returns nil if the entry has gone.
-func (h holding) recordIn(tx store.Reader) *posting.Record {
+func (h holding) recordIn(tx store.Reader) *posting.Record { return h.entryIn(tx).Record }
+
+func (h holding) entryIn(tx store.Reader) shard.Entry {
 	e, _ := shard.Decode(h.key[:], slices.Clone(tx.Get(store.Postings, h.key[:])))
-	return e.Record
+	return e
 }
 
 // after returns some terms, and then the homes that are not among them.

@@ -114,23 +114,21 @@ func decodeFirstTask(encoded []byte) (task, error) {
 // upgrade is for a task from a store of version 3.
 func (t *task) upgrade() { t.Caution.Copied, t.Unconfirmed = t.Caution.Copied || t.Unconfirmed, false }
 
-// MarkRespelled is part of the update that makes a new peer.
-func MarkRespelled(w store.Writer) error {
-	return w.Put(store.Meta, []byte(metakey.Respelled), []byte{})
-}
+// respelledAtOnce is about five minutes' work, which a restart may make a peer repeat.
+const respelledAtOnce = 512
 
-// Respell returns when no post in the authors' shards of this store lacks a late term, or ctx ends.
-func (p *Publisher) Respell(ctx context.Context) {
-	if done, err := store.Get(p.Store, store.Meta, []byte(metakey.Respelled)); err != nil || done != nil {
-		return
-	}
-	left, err := p.holdings(func(e *shard.Entry) bool { return e.IsAtAuthor() && len(shard.LateTermsOf(e.Record)) > 0 })
+// Respell makes one try at writing some stored posts to their late terms, and returns those that need no other.
+func (p *Publisher) Respell(ctx context.Context, entries []shard.Key) (done []shard.Key) {
+	var tried []holding
 	// Each holder has its own order, so they share the work.
-	p.Rand.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] })
-	terms := func(r *posting.Record) []shard.Term {
+	for _, i := range p.Rand.Perm(len(entries))[:min(len(entries), respelledAtOnce)] {
+		tried = append(tried, holding{key: entries[i]})
+	}
+	completed, _ := p.completeEach(ctx, tried, func(r *posting.Record) []shard.Term {
 		return append([]shard.Term{shard.From(r.Author, shard.Posts)}, shard.LateTermsOf(r)...)
+	})
+	for _, h := range completed {
+		done = append(done, h.key)
 	}
-	if err == nil && p.completeAll(ctx, left, terms) {
-		_ = p.Store.Update(MarkRespelled) // or else the next start looks again
-	}
+	return done
 }

@@ -124,8 +124,10 @@ func (k *handoverKeeper) moveAll(s shard.Shard, by []shard.Handover, all []*post
 	items := map[posting.ID]reconcile.Item{}
 	for _, record := range all {
 		versions := k.r.withLosers(&shard.Entry{Shard: s, Record: record})
-		if len(versions) == 1 { // its duty is handed on only with it
-			items[record.ID] = reconcile.Item{Key: shard.KeyAt(s.Position(), record.ID), Sum: record.Sum}
+		key := shard.KeyAt(s.Position(), record.ID)
+		isNoted := store.Peek(k.r.Store, func(tx store.Reader) bool { return hasLateNote(tx, key) })
+		if len(versions) == 1 && !isNoted { // newcomers inherit a duty only with its record
+			items[record.ID] = reconcile.Item{Key: key, Sum: record.Sum}
 		}
 		loads := rest
 		if int(record.Sum[1])%ring.Replicas == rank {

@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/replica/handover"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -57,7 +58,11 @@ func (r *Replica) keepCopies(entries []shard.Entry, of *wire.Fetched, bulk bool)
 	if err := r.inherit(of); err != nil {
 		return err
 	}
-	return r.keep(entries, bulk)
+	if of.UnderAllTerms {
+		return r.keep(entries, bulk)
+	}
+	defer r.lateNoted.Raise()
+	return r.keepIf(entries, bulk, func(w store.Writer) error { return putLateNotes(w, entries) })
 }
 
 // examine verifies an entry from a neighbour, unless it is of no use here.

@@ -20,11 +20,11 @@ const sizeCheckOdds = 64
 // keep merges verified entries into the store, and returns once they are synced. Neighbours hear
 // of a bulk copy as one changed span.
 func (r *Replica) keep(entries []shard.Entry, bulk bool) error {
-	return r.keepIf(entries, bulk, func(store.Reader) error { return nil })
+	return r.keepIf(entries, bulk, func(store.Writer) error { return nil })
 }
 
-// keepIf is keep, unless check fails in the same transaction.
-func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Reader) error) error {
+// keepIf is keep, unless what comes first fails in the same transaction.
+func (r *Replica) keepIf(entries []shard.Entry, bulk bool, first func(store.Writer) error) error {
 	if len(entries) == 0 {
 		return nil
 	}
@@ -38,7 +38,7 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 		if upkeep {
 			w.MarkUpkeep()
 		}
-		if err := check(w); err != nil {
+		if err := first(w); err != nil {
 			return err
 		}
 		for left := slices.Clip(entries); len(left) > 0; left = left[1:] {

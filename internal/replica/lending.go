@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -95,7 +96,7 @@ func (g *gate) serveLend(
 	var signature []byte
 	place := g.r.Rules.Position(g.r.Overlay.Caller(from))
 	heard := g.hasLapsedUnused(slot, role) && g.loans.hear(place, slot, record.Sum, g.periodOver)
-	if heard && g.needsLoan(ctx, record, request.Body.Lacking, from.ID) && g.loans.take(slot, record.Sum, g.periodOver) {
+	if heard && g.needsLoan(ctx, record, &request.Body, from.ID) && g.loans.take(slot, record.Sum, g.periodOver) {
 		signature = g.sign(admission, record)
 	}
 	return reply(role, request.Named, role.Writes, signature), nil
@@ -118,7 +119,8 @@ func (g *gate) hasLapsedUnused(slot authorsSlot, role Role) bool {
 }
 
 // needsLoan reports whether one of a record's terms lacks it, and nothing has taken its place.
-func (g *gate) needsLoan(ctx context.Context, record *posting.Record, lacking ring.Position, asker peerid.ID) bool {
+func (g *gate) needsLoan(ctx context.Context, record *posting.Record, lend *wire.Lend, asker peerid.ID) bool {
+	lacking := lend.Lacking
 	terms, isNamed := shard.TermsOf(record), func(t shard.Term) bool { return t.Shard.Home == lacking }
 	author := terms[0].Shard
 	if !slices.ContainsFunc(terms, isNamed) {
@@ -128,7 +130,9 @@ func (g *gate) needsLoan(ctx context.Context, record *posting.Record, lacking ri
 	var looking sync.WaitGroup
 	looking.Go(func() { saved, sure = g.r.Courier.IsSaved(ctx, shard.Shard{Home: lacking}, record) })
 	// Anybody can read the posts that lack late terms, and could take their slots and deliver nothing.
-	mayAsk := !slices.ContainsFunc(shard.LateTermsOf(record), isNamed) || g.isMemberAt(ctx, author.Home, asker)
+	in := *cmp.Or(lend.Child, &author)
+	mayAsk := !slices.ContainsFunc(shard.LateTermsOf(record), isNamed) ||
+		g.r.leadsTo(ctx, author, in, record.ID) && g.isMemberAt(ctx, in.Position(), asker)
 	stands := mayAsk && g.stillStands(ctx, author, record)
 	looking.Wait()
 	return stands && sure && !saved

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -56,6 +57,7 @@ func (r *Replica) supply(request wire.Fetch) (fetched wire.Fetched, err error) {
 		return fetched, transport.ErrTooLarge
 	}
 	size := 0
+	var added []shard.Key
 	var rests []uint16 // what Rest is if the reply ends before each entry
 	add := func(key, value []byte, rest int) bool {
 		if size += len(key) + len(value); size > wire.MaxFetchBytes {
@@ -63,6 +65,7 @@ func (r *Replica) supply(request wire.Fetch) (fetched wire.Fetched, err error) {
 			return false
 		}
 		fetched.Entries, rests = append(fetched.Entries, wire.Abridge(shard.Key(key), value)), append(rests, uint16(rest))
+		added = append(added, shard.Key(key))
 		return true
 	}
 	keys := request.Keys
@@ -79,6 +82,8 @@ func (r *Replica) supply(request wire.Fetch) (fetched wire.Fetched, err error) {
 		if len(keys) == 0 && len(request.From) > 0 && len(request.To) > 0 {
 			tx.Ascend(store.Postings, request.From, request.To, func(k, v []byte) bool { return add(k, v, 1) })
 		}
+		isNoted := func(key shard.Key) bool { return hasLateNote(tx, key) }
+		fetched.UnderAllTerms = areLateTermsNoted(tx) && !slices.ContainsFunc(added, isNoted)
 		return nil
 	})
 	if fit := r.addDuties(&fetched); fit < len(fetched.Entries) {

@@ -6,6 +6,7 @@ import (
 	"github.com/murmur-search/murmur/internal/opcode"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -21,6 +22,8 @@ type Lend struct {
 	Period uint64 `cbor:"2,keyasint,omitzero"`
 	// Lacking is the home of one of the record's terms that lacks it.
 	Lacking ring.Position `cbor:"3,keyasint,omitzero"`
+	// Child is the one of the author's shard in which the asker holds the post, if it is not in the home.
+	Child *shard.Shard `cbor:"4,keyasint,omitzero"`
 }
 
 // MayBorrow reports whether a record is of a kind that gates lend for.

@@ -8,37 +8,8 @@ import (
 
 	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/vote"
 )
-
-// Only stores of an earlier release look for old posts. The rate is so low that these leave before they are done.
-func TestKnownBugOldPostsNeverGainTheirLateTermsOnceTheirHoldersAreReplaced(t *testing.T) {
-	simulate(t, 16, func(w *world) {
-		w.rules.Rate, w.rules.Period = 4, time.Minute
-		posts := w.plantFirstRelease(20, 0)
-		members := w.from(shard.Author(w.writer.author(), shard.Posts).Home)
-		for _, d := range members[overlay.RoutePeers:] {
-			d.upgraded = false
-		}
-		w.start()
-		w.check(w.writer.Close())
-		for _, d := range members[:overlay.RoutePeers] {
-			w.check(d.Close())
-			time.Sleep(3 * due)
-		}
-		time.Sleep(8 * time.Minute) // the rate allows all of them in five
-		if found, _ := w.search(w.reader, "brien"); len(found) != len(posts) {
-			w.Fatalf("%d posts are left under their old terms", len(found))
-		}
-		knownbug.Always(w.T, func() error {
-			if found, partial := w.search(w.reader, "obrien"); !partial && len(found) < len(posts) {
-				return fmt.Errorf("a whole answer has %d of %d posts", len(found), len(posts))
-			}
-			return nil
-		})
-	})
-}
 
 // The liars beyond the holders serve as relays.
 func TestKnownBugFourHoldersAndARelayHideAHotQuerysPosts(t *testing.T) {

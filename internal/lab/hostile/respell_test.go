@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/metakey"
+	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -70,7 +71,7 @@ func TestOldPostsGainTheirLateTermsWithoutTheirAuthorUnlessDeleted(t *testing.T)
 				w.expectUnderLateTerms(posts[:18])
 				for _, d := range w.members {
 					w.check(d.store.View(func(tx store.Reader) error {
-						if tx.Get(store.Meta, []byte(metakey.Respelled)) == nil {
+						for range store.Under(tx, store.Meta, []byte(metakey.LatePrefix)) {
 							w.Error("a holder has not finished")
 						}
 						return nil
@@ -79,6 +80,56 @@ func TestOldPostsGainTheirLateTermsWithoutTheirAuthorUnlessDeleted(t *testing.T)
 			})
 		})
 	}
+}
+
+// The rate is so low that the holders which were upgraded leave before they are done.
+func TestOldPostsGainTheirLateTermsThoughTheirHoldersAreReplaced(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		w.rules.Rate, w.rules.Period = 4, time.Minute
+		posts := w.plantFirstRelease(20, 0)
+		members := w.from(shard.Author(w.writer.author(), shard.Posts).Home)
+		for _, d := range members[overlay.RoutePeers:] {
+			d.upgraded = false
+		}
+		w.start()
+		w.check(w.writer.Close())
+		for _, d := range members[:overlay.RoutePeers] {
+			w.check(d.Close())
+			time.Sleep(3 * due)
+		}
+		time.Sleep(8 * time.Minute) // the rate allows all of them in five
+		w.expectUnderLateTerms(posts)
+	})
+}
+
+func TestAnOldPostGainsItsLateTermsWhereItsAuthorsShardHasSplit(t *testing.T) {
+	simulate(t, 20, func(w *world) {
+		w.rules.Period = time.Minute
+		w.plantFirstRelease(0, 0)
+		child, date := w.splitWritersShard()
+		post := must(w.writersKey().Post(date, "O'Brien #web3.0"))
+		for _, in := range []shard.Shard{child, shard.Word("o").Shard, shard.Word("brien").Shard} {
+			w.plantOnHolders(shard.Entry{Shard: in, Record: post})
+		}
+		w.start()
+		time.Sleep(3 * time.Minute)
+		w.expectUnderLateTerms([]*posting.Record{post})
+	})
+}
+
+// The word's replicas see what they would if nobody had written it.
+func TestKnownBugAnswersHaveNoFlagWhileOldPostsGainTheirLateTerms(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		w.rules.Period = time.Minute
+		posts := w.plantFirstRelease(3, 0)
+		w.start()
+		knownbug.Always(w.T, func() error {
+			if found, partial := w.search(w.reader, "obrien"); !partial && len(found) < len(posts) {
+				return fmt.Errorf("a whole answer has %d of %d posts", len(found), len(posts))
+			}
+			return nil
+		})
+	})
 }
 
 func TestADeleteWinsOverTheNewerSpellingsAtAnyMoment(t *testing.T) {

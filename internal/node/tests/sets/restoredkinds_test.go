@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -184,7 +183,7 @@ func TestTheNewestProfileIsRestoredToItsNamesAndItsFormerNames(t *testing.T) {
 	})
 }
 
-func TestKnownBugAPendingPostOutlivesAPurgeOnASideThatWentOnAlone(t *testing.T) {
+func TestAPurgeOnASideThatWentOnAloneHoldsAPendingPost(t *testing.T) {
 	inSecession(t, func(s *secession) {
 		as, phone := s.author(s.livesFar).Name, s.AddOutsider()
 		Must(phone.CreateIdentity(s.Ctx, as, Must(s.writer.Secret(s.Ctx, as))))
@@ -196,13 +195,10 @@ func TestKnownBugAPendingPostOutlivesAPurgeOnASideThatWentOnAlone(t *testing.T) 
 		time.Sleep(fewRestoredIn)
 		Offline(phone, false)
 		time.Sleep(2 * time.Minute)
-		knownbug.Always(s.T, func() error {
-			if found := s.FindAll(s.rest[0], "west", api.MaxLimit); len(found) > 0 {
-				return fmt.Errorf("%d post shows", len(found))
-			}
-			s.ExpectHeld(phone, api.ByPurge)
-			return nil
-		})
+		if found := s.FindAll(s.rest[0], "west", api.MaxLimit); len(found) > 0 {
+			s.T.Fatalf("%d post shows", len(found))
+		}
+		s.ExpectHeld(phone, api.ByPurge)
 	})
 }
 
