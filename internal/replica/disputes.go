@@ -45,6 +45,11 @@ func (k *handoverKeeper) copyChildren(s shard.Shard, h shard.Handover) (all bool
 	}
 	// Contacts may still be sending writers to the lanes.
 	inUse := hasLanes(h) && h.Range.Last() >= posting.OrderAt(k.r.Clock.Now().Add(-dropAfter))
-	fails := func(child shard.Shard) bool { return k.takeBack(s, child) != nil }
+	gained := func(records int) {
+		k.r.mu.Lock()
+		defer k.r.mu.Unlock()
+		k.offers.Gained(s, h, records)
+	}
+	fails := func(child shard.Shard) bool { return k.takeBack(s, child, gained) != nil }
 	return !slices.ContainsFunc(s.Children(h), fails) && !inUse
 }

@@ -89,7 +89,7 @@ func (k *handoverKeeper) isRobbed(s shard.Shard) bool {
 func (k *handoverKeeper) undoFalseHandovers(s shard.Shard) (again time.Duration) {
 	for _, h := range k.falseHandovers(s) {
 		for _, child := range falseHomeOf(s).Children(h) {
-			if k.takeBack(s, child) != nil {
+			if k.takeBack(s, child, func(int) {}) != nil {
 				return 0 // the next read asks again
 			}
 		}

@@ -35,8 +35,8 @@ type handoverKeeper struct {
 	uploading chan struct{}
 	// drained says where the next slice of each long drain begins. Only the draining goroutine uses it.
 	drained map[shard.Shard]posting.ID
-	// links holds the pairs of parent and child that have been confirmed.
-	links      *lru.Cache[[2]shard.Shard, struct{}]
+	// links holds the pairs of parent and child that have been confirmed, and when.
+	links      *lru.Cache[[2]shard.Shard, time.Duration]
 	confirming singleflight.Group
 	// inquiring says that there are offers to ask about.
 	inquiring async.Signal
@@ -48,7 +48,7 @@ type handoverKeeper struct {
 }
 
 func newHandoverKeeper(r *Replica) *handoverKeeper {
-	links, _ := lru.New[[2]shard.Shard, struct{}](256) // fails only for a size below 1
+	links, _ := lru.New[[2]shard.Shard, time.Duration](256) // fails only for a size below 1
 	limits := shard.LimitsOf(r.Rules.SmallShards)
 	return &handoverKeeper{
 		r: r, limits: limits, closings: newClosings(), sites: newSites(), undoing: newAgenda(),

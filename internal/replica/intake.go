@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -15,6 +16,9 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
+// linkLasts is how long a confirmation counts. A parent may lose its hand-over, and rechecks rely on the child to notice.
+const linkLasts = 10 * time.Minute
+
 var errUnconfirmed = errors.New("no quorum of the parent shard has that hand-over")
 
 // confirm reports whether a quorum of parent has handed records to child, so that readers will look there. The
@@ -22,7 +26,7 @@ var errUnconfirmed = errors.New("no quorum of the parent shard has that hand-ove
 // For a writer's hint they can say no too, since only they give hints.
 func (k *handoverKeeper) confirm(ctx context.Context, parent, child shard.Shard, hinted bool) bool {
 	link := [2]shard.Shard{parent, child}
-	if k.links.Contains(link) {
+	if at, known := k.links.Peek(link); known && k.r.Clock.Elapsed()-at < linkLasts {
 		return true
 	}
 	h := shard.Handover{Range: child.Range}
@@ -35,7 +39,7 @@ func (k *handoverKeeper) confirm(ctx context.Context, parent, child shard.Shard,
 	_, err, _ := k.confirming.Do(fmt.Sprint(link), func() (any, error) {
 		if h.LaneBits > 0 {
 			if borneOut, denied := k.noticed(ctx, parent, h); borneOut {
-				return k.links.Add(link, struct{}{}), nil
+				return k.links.Add(link, k.r.Clock.Elapsed()), nil
 			} else if denied && hinted {
 				return nil, errUnconfirmed
 			}
@@ -49,7 +53,7 @@ func (k *handoverKeeper) confirm(ctx context.Context, parent, child shard.Shard,
 		if quorum.Count(pages, shows) < ring.Quorum {
 			return nil, errUnconfirmed
 		}
-		return k.links.Add(link, struct{}{}), nil
+		return k.links.Add(link, k.r.Clock.Elapsed()), nil
 	})
 	return err == nil
 }

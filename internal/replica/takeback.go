@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/async"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 )
 
@@ -14,7 +16,8 @@ const takeBackPause = 250 * time.Millisecond
 var errUnread = errors.New("a shard has given no whole page")
 
 // takeBack copies to a shard all that fits it from another, which its readers do not reach, and from its children.
-func (k *handoverKeeper) takeBack(into, from shard.Shard) error {
+// gained is told how many posts or profiles of each page were new.
+func (k *handoverKeeper) takeBack(into, from shard.Shard, gained func(records int)) error {
 	for high, more := into.Newest(shard.Top()); more; {
 		if high, more = from.Newest(high); !more {
 			break
@@ -29,9 +32,13 @@ func (k *handoverKeeper) takeBack(into, from shard.Shard) error {
 				entries = append(entries, e)
 			}
 		}
+		fresh := quorum.Count(entries, func(e shard.Entry) bool {
+			return e.Record.Kind != posting.Tombstone && !k.r.holds(e.Key())
+		})
 		if err := k.r.keep(entries, false); err != nil {
 			return err
 		}
+		gained(fresh)
 		if high, more = floor.Previous(); more {
 			async.Sleep(k.r.ctx, takeBackPause)
 			high, more = into.Newest(high)

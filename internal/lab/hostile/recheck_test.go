@@ -341,3 +341,28 @@ func TestALossInAnyOneShardOfALongPostIsMended(t *testing.T) {
 		}
 	})
 }
+
+// A look at a lane that contacts named asks only the lane's replicas.
+func TestALaneComesToNoticeThatItsHomeHasLostIt(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		lanes := anHourAgo(shard.LaneDepth, 2)
+		post := must(w.writersKey().Post(posting.FirstAt(lanes.Range.Start).Time(), word))
+		lane := wordShard().Child(lanes, post.ID.Order())
+		loseHome := w.snapshot(wordShard())
+		w.plantOnHolders(shard.Entry{Shard: wordShard(), Handover: lanes}, shard.Entry{Shard: lane, Record: post})
+		w.lanesStayOpen = true
+		w.start()
+		offer := wire.Offer{Shard: lane, Record: wire.RefOf(post.ID, post.Sum), Hinted: true, Insists: true}
+		expect := func(want wire.Outcome) {
+			request := wire.Request[wire.Offer]{Body: offer}
+			reply := must(wire.OfferMethod.Call(w.ctx, w.writer.Client().Endpoint, w.replicas(lane)[0].peer(), request))
+			if reply.Body.Outcome != want {
+				w.Fatalf("a look has outcome %d, not %d", reply.Body.Outcome, want)
+			}
+		}
+		expect(wire.Stored)
+		loseHome()
+		time.Sleep(11 * time.Minute)
+		expect(wire.Unconfirmed)
+	})
+}

@@ -19,6 +19,8 @@ const (
 	maxFlagged  = 10 * time.Minute
 	maxUnsigned = 256
 	maxCredits  = 1024
+	// Each record that a dispute brings back earns its partners more time, far more than it takes to copy.
+	earnedByRecord = 250 * time.Millisecond
 )
 
 // credit is what one partner's offers have cost so far.
@@ -106,6 +108,16 @@ func (b *Book) NextDispute(now time.Duration) (e shard.Entry, ok bool) {
 		b.restUntil = now + AskEvery*time.Duration(len(o.entry.Shard.Children(o.entry.Handover)))
 	}
 	return o.entry, true
+}
+
+// Gained takes in that a dispute's children had records which the shard lacked.
+func (b *Book) Gained(s shard.Shard, h shard.Handover, records int) {
+	if o := b.disputes[s][h]; o != nil {
+		for _, id := range o.from {
+			c := b.creditOf(id)
+			c.flagged = max(min(c.flagged, maxFlagged)-time.Duration(records)*earnedByRecord, 0)
+		}
+	}
 }
 
 // Copied ends the try that NextDispute began. all says that the children have no other record, and will take none.

@@ -46,3 +46,25 @@ func TestADisputeOutlastsItsPartnerUntilItsChildrenAreCopied(t *testing.T) {
 		t.Error("it has not ended")
 	}
 }
+
+func TestADisputeFlagsForAsLongAsItBringsRecordsBack(t *testing.T) {
+	b, _ := offeredBy(replica, 1)
+	e, heeds := tieAt(1), func(peerid.ID, ring.Position) bool { return true }
+	b.Hear(b.Questions(AskEvery)[0], []Answer{{Seal: shard.Seal{{Signer: peerid.ID{1}}}}}, replica, AskEvery)
+	b.Renewed(everywhere, late)
+	now := late
+	pass := func(d time.Duration) {
+		for end := now + d; now < end; now += AskEvery {
+			b.Tidy(heeds, now)
+		}
+	}
+	for now < time.Hour {
+		if pass(20 * time.Second); !b.Flags(e.Shard) {
+			t.Fatalf("the flag has ended after %v of copying", now)
+		}
+		b.Gained(e.Shard, e.Handover, 100)
+	}
+	if pass(maxFlagged); b.Flags(e.Shard) {
+		t.Error("the flag lasts though nothing more comes")
+	}
+}
