@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/replica/handover"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -49,10 +50,19 @@ func (r *Replica) take(from peerid.Peer, fetched *wire.Fetched, of *piece) (last
 			entries = append(entries, e)
 		}
 	}
-	if err := r.inherit(fetched); err != nil {
-		return last, 0, err
+	return last, len(entries), r.keepCopies(entries, fetched, of != nil && len(entries) > bulkAbove)
+}
+
+// keepCopies keeps some of a reply's entries, and the duties that come with them.
+func (r *Replica) keepCopies(entries []shard.Entry, of *wire.Fetched, bulk bool) error {
+	if err := r.inherit(of); err != nil {
+		return err
 	}
-	return last, len(entries), r.keep(entries, of != nil && len(entries) > bulkAbove)
+	if of.UnderAllTerms {
+		return r.keep(entries, bulk)
+	}
+	defer r.lateNoted.Raise()
+	return r.keepIf(entries, bulk, func(w store.Writer) error { return putLateNotes(w, entries) })
 }
 
 // examine verifies an entry from a neighbour, unless it is of no use here.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/reconcile"
@@ -19,11 +20,11 @@ const sizeCheckOdds = 64
 // keep merges verified entries into the store, and returns once they are synced. Neighbours hear
 // of a bulk copy as one changed span.
 func (r *Replica) keep(entries []shard.Entry, bulk bool) error {
-	return r.keepIf(entries, bulk, func(store.Reader) error { return nil })
+	return r.keepIf(entries, bulk, func(store.Writer) error { return nil })
 }
 
-// keepIf is keep, unless check fails in the same transaction.
-func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Reader) error) error {
+// keepIf is keep, unless what comes first fails in the same transaction.
+func (r *Replica) keepIf(entries []shard.Entry, bulk bool, first func(store.Writer) error) error {
 	if len(entries) == 0 {
 		return nil
 	}
@@ -37,11 +38,11 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 		if upkeep {
 			w.MarkUpkeep()
 		}
-		if err := check(w); err != nil {
+		if err := first(w); err != nil {
 			return err
 		}
-		for i := range entries {
-			e := &entries[i]
+		for left := slices.Clip(entries); len(left) > 0; left = left[1:] {
+			e := &left[0]
 			key, value := e.Encode()
 			wins, rival, err := against(w.Get(store.Postings, key[:]), e)
 			if err == nil && rival != nil {
@@ -61,6 +62,9 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 			}
 			if err != nil {
 				return err
+			}
+			if tombstone, due := recalled(w, e); due {
+				left = append(left, tombstone)
 			}
 		}
 		if len(keys) > 0 {
