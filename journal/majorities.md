@@ -39,6 +39,8 @@ At first it took its fellows' words without its own operator's. A test then cut 
 
 ## Two crowds
 
+[Two other rules](bug-two-crowds-two-sides.md) have since ended this.
+
 We took that last failure for an artefact of the model. It was not. Its steps were played on the code's own states, with random sizes and some steps left out, and in 12 of 1,500 stories one side was whole while the other saved. Each had only one cut.
 
 In all twelve a first crowd had been seated, and its votes seated a second. A cut then left it with a few old members who had never heard of the second. Newcomers did not say how many they list, so those few took themselves for most of the network.

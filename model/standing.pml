@@ -37,6 +37,8 @@
 #define RETIRE_THE_DEAD 22
 #define NO_OTHERS_RUN   23
 #define BACKED_KEEPERS  24
+#define UNSURE_DROPPERS 25
+#define LISTS_REMEMBERED 26
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -98,6 +100,8 @@ typedef Bloc {
 	unsigned counts : 5;
 	unsigned struck : 5;
 	unsigned fresh : 5;  /* seated since the earlier census, and so within a Term */
+	unsigned disowned : 5; /* those that were dropped with its vote as a newcomer */
+	byte heardOf;          /* the longer list that its voters had when it last seated somebody, or 0 */
 	unsigned unsaved : 5 /* strikes that a restart would undo */
 }
 
@@ -110,6 +114,7 @@ byte earlier, backers; /* a bloc that is still Whole by an earlier census, and i
 
 /* What a census would find now. */
 byte whole, split;
+byte unsure; /* the newcomers that have disowned some, and have since seated one of those or are short */
 byte ripe; /* the returning that would be Whole by their own baseline */
 
 hidden byte weight[32];
@@ -147,9 +152,11 @@ inline widen() {
 	worst = firm | me.listed & ~answer & (latest -> me.counts : ALL)
 }
 
-#define carries(votes) (share((votes) & me.counts, weight[me.counts]) && share(votes, longest) && \
+#define surely(votes)  (4 * weight[votes] >= 3 * weight[me.counts] || 2 * weight[(votes) & ~unsure] >= weight[me.counts])
+#define carries(votes) (share((votes) & me.counts, weight[me.counts]) && surely((votes) & me.counts) && share(votes, longest) && \
 	(share((votes) & worst, weight[worst] + (latest -> 0 : unknown)) || !rule(WORST_WHOLE)))
-#define largest   (weight[me.counts | me.listed & ~answer & (rule(WORST_SPLIT) -> ALL : 0) & ~(rule(STRUCK_ENTRANTS) -> 0 : me.struck)] + unknown)
+#define largest   (weight[me.counts | me.listed & ~answer & (rule(WORST_SPLIT) -> ALL : 0) & ~(rule(STRUCK_ENTRANTS) -> 0 : me.struck)] + \
+	(me.heardOf > longest -> me.heardOf : longest) - weight[me.listed])
 #define judges    (answer & me.counts & ~borrowing)
 #define overruled (2 * honest(judges & shorts) > weight[judges] && rule(SHORT_VOTERS))
 
@@ -164,15 +171,16 @@ inline widen() {
 
 /* Finds every bloc's level, and checks the properties. */
 inline survey() {
-	whole = 0; split = 0; backed = 0; shorts = 0;
+	whole = 0; split = 0; backed = 0; shorts = 0; unsure = 0;
 	for (p : 0 .. BLOCS - 1) {
-		shorts = shorts | (!share(firm & unstruck, weight[firm])) << p
+		shorts = shorts | (!share(firm & unstruck, weight[firm])) << p;
+		unsure = unsure | ((me.disowned & (has(shorts, p) -> ALL : me.counts)) != 0 && rule(UNSURE_DROPPERS)) << p
 	}
 	for (p : 0 .. BLOCS - 1) {
 		widen();
 		seats = seatingMe | answer & ~me.counts;
 		keeps[p] = having(counts, p) | answer & ~me.counts;
-		sides[p] = (rule(UNSTRUCK_SIDES) -> unstruck : answer) & ~returning;
+		sides[p] = (rule(UNSTRUCK_SIDES) -> unstruck : answer) & ~returning & ~unsure;
 		whole = whole | (carries(seats) && !overruled) << p;
 		backed = backed | (most(sides[p] & me.counts, largest) || has(whole, p) ||
 			carries(keeps[p]) || !rule(BACKED_SIDES)) << p
@@ -221,7 +229,10 @@ inline amend() {
 	entered = me.live & (me.struck & (rule(RESEAT_BY_VOTE) -> carried : ALL) |
 		~me.struck & (rule(ENTER_BY_VOTE) -> (has(whole, p) -> carried : 0) : ALL));
 	dropped = me.struck & ~me.live & (has(whole, p) -> (rule(DROP_BY_VOTE) -> carried : ALL) : DAYS * outvoted);
+	me.heardOf = (!has(whole, p) -> me.heardOf :
+		(unknown > 0 && (me.heardOf > 0 || (entered & ~me.counts) != 0) && rule(LISTS_REMEMBERED) -> longest : 0));
 	me.fresh = me.fresh | (earlier != 0 -> entered & (~me.counts | me.struck) : 0);
+	for (q : 0 .. BLOCS - 1) { bloc[q].disowned = bloc[q].disowned | (has(NEWCOMERS & answer, q) -> dropped & ~bloc[q].listed : 0) }
 	me.listed = me.listed & ~dropped;
 	me.counts = (me.counts | entered) & ~dropped;
 	me.struck = me.struck & ~entered & ~dropped;
@@ -277,14 +288,14 @@ inline cut(side, isBridged) {
 /* The operators' word takes members out of a baseline with no level and no vote. */
 inline retire() {
 	own.live = own.live & ~dropped; own.listed = own.listed & ~dropped;
-	own.counts = own.counts & ~dropped; own.struck = own.struck & ~dropped;
+	own.counts = own.counts & ~dropped; own.struck = own.struck & ~dropped; own.heardOf = 0;
 	printf("bloc %d retires %d\n", _pid, dropped)
 }
 
 active [BLOCS] proctype peers() {
 end:	do
 	:: d_step { own.live != own.reach -> follow(); survey(); skip }
-	:: d_step { has(whole | split, _pid) && (own.live != own.counts || own.live != own.listed || own.struck != 0) -> amend(); survey(); skip }
+	:: d_step { has(whole | split, _pid) && (own.live != own.counts || own.live != own.listed || own.struck != 0 || own.heardOf > 0) -> amend(); survey(); skip }
 #if BORROWERS > 0
 	:: d_step {
 		has(BORROWERS & ~returning & own.reach, _pid) && (outranked(_pid) || !rule(BETTER_LENDER)) ->

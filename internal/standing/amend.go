@@ -16,6 +16,7 @@ func (s *State) amend(c *Census, now Time) {
 	}
 	s.strikeEvicted(c, now)
 	if s.level == Whole {
+		s.noteLongerLists(c, now)
 		s.tidy(now)
 	}
 }
@@ -56,6 +57,7 @@ func (s *State) giveUp(st *seat, now Time) {
 	if level, _ := s.At(now.Elapsed); level != Whole {
 		s.startedOver = now.Unix
 	}
+	s.heardOf = 0
 	s.drop(st, Time{Running: now.Running})
 }
 

@@ -10,6 +10,8 @@ import "time"
 // doubling says that another process may have this peer's key. Censuses that begin before until cannot end that.
 type doubling struct {
 	suspected bool
+	// lately outlasts that by a day.
+	lately bool
 	// lasts is how far until lay ahead when it was set. A restart begins that time anew.
 	until, lasts time.Duration
 }
@@ -22,13 +24,14 @@ func (s *State) MayBeDoubled(now Time, atLeast time.Duration) {
 	if !s.doubled.suspected || s.doubled.lasts != atLeast {
 		s.saveSoon()
 	}
-	s.doubled = doubling{true, now.Running + atLeast, atLeast}
+	s.doubled = doubling{true, true, now.Running + atLeast, atLeast}
 }
 
 // clearDoubling follows a Whole level by the peer's own baseline, or a census that all of the others' baseline have answered.
 func (s *State) clearDoubling(began Time) {
-	if s.doubled.suspected && began.Running >= s.doubled.until {
-		s.doubled = doubling{}
+	cleared := doubling{lately: s.doubled.lately && began.Running-s.doubled.until < LostAfter, until: s.doubled.until}
+	if s.doubled != cleared && began.Running >= s.doubled.until {
+		s.doubled = cleared
 		s.saveSoon()
 	}
 }

@@ -17,3 +17,18 @@ func TestARestartDoesNotShortenTheWaitOfAPeerThatHasMetItsDouble(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerSaysForADayThatItMayHaveHadADouble(t *testing.T) {
+	w := newWorld(t, 5, 1)
+	p := w.peers[2]
+	p.MayBeDoubled(w.now, Term)
+	w.run(time.Minute)
+	w.restart(p)
+	for _, want := range []bool{true, false} {
+		w.run(time.Minute)
+		if report := p.Report(w.now.Elapsed); report.Doubled || report.WasDoubled != want {
+			t.Fatalf("got %+v", report)
+		}
+		w.skip(LostAfter)
+	}
+}

@@ -142,7 +142,7 @@ func (s *State) memories(now Time) Saved {
 	return Saved{
 		Seats:   slices.DeleteFunc(old.Seats, func(st SavedSeat) bool { return !st.Dropped }),
 		WholeAt: old.WholeAt, StartedOver: old.StartedOver, Lost: old.Lost, LargeFor: old.LargeFor,
-		Doubled: old.Doubled, DoubledFor: old.DoubledFor,
+		Doubled: old.Doubled, DoubledFor: old.DoubledFor, WasDoubled: old.WasDoubled,
 	}
 }
 
