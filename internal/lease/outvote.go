@@ -30,7 +30,7 @@ func outvotes(group []Report, s, named Set) bool {
 		missing[p.ID] = true
 	}
 	for _, r := range group {
-		if !r.Liar && (r.Proven || !r.copied() && !r.mayHaveGoneBack(group, s)) {
+		if !r.Liar && (r.Proven || !r.copied() && !r.Memory.WasDoubled && !r.mayHaveGoneBack(group, s)) {
 			delete(missing, r.From)
 		}
 	}

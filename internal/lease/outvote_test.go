@@ -16,6 +16,8 @@ func TestAReformedSetOutvotesWhatItCannotCloseAndStaysInDoubt(t *testing.T) {
 	reformed := State{Named: successor, History: reformedPast(passed)}
 	onACopy, unasked := votesOnly(restartedVoter(), 8), votesOnly(restartedVoter(), 8)
 	onACopy[0].Memory.CopiedIn, unasked[0].NoMemory = 1, true
+	moved := votesOnly(restartedVoter(), 8)
+	moved[0].Memory.WasDoubled = true
 	listing := func(s Set) []Report { return votesOnly(History{Proven: true, Open: []Set{passed, s}}, 8) }
 	standIns, forgetful := setOf(30, 31, 32, 33, 8, 20, 21, 22, 23), votesOnly(History{}, 30, 31, 32, 33)
 	for name, c := range map[string]struct {
@@ -26,6 +28,8 @@ func TestAReformedSetOutvotesWhatItCannotCloseAndStaysInDoubt(t *testing.T) {
 		"a restarted one":                      {votesOnly(restartedVoter(), 8), true, true},
 		"that, while the silent may be whole":  {votesOnly(restartedVoter(), 8), false, false},
 		"one with no history":                  {votesOnly(History{}, 8), true, true},
+		"one whose original may run elsewhere": {moved, true, false},
+		"that, and a sixth":                    {append(votesOnly(History{}, 20), moved...), true, true},
 		"one on a copy":                        {onACopy, true, false},
 		"one that has not shown its disk":      {unasked, true, false},
 		"one whose other set is silent":        {listing(standIns), true, false},

@@ -263,16 +263,17 @@ func closesBy(by standard, group []Report, s, named Set) bool {
 	case len(s) <= ring.Replicas:
 		return holdsWrites(group, s, named, whole)
 	default:
-		return carryWithRestarted(group, s, steady, restarted, btoi(by != anyVotes)+btoi(liars != 0))
+		return by.carryWithRestarted(group, s, steady, restarted, btoi(by != anyVotes)+btoi(liars != 0))
 	}
 }
 
 // carryWithRestarted adds the votes of those whose disks no voter knows to have gone back.
-func carryWithRestarted(group []Report, s Set, v votes, restarted []Report, spare int) bool {
+// Where none is to spare, one whose key may be in use elsewhere counts as a copy: it may be a snapshot, which does not know.
+func (by standard) carryWithRestarted(group []Report, s Set, v votes, restarted []Report, spare int) bool {
 	copies := 0
 	for _, r := range restarted {
 		if !r.mayHaveGoneBack(group, s) {
-			v, copies = v.with(s.Rank(r.From)), copies+btoi(r.copied())
+			v, copies = v.with(s.Rank(r.From)), copies+btoi(r.copied() || by == anyVotes && r.Memory.WasDoubled)
 		}
 	}
 	return v.carry(s, max(spare, copies))

@@ -68,6 +68,8 @@ type Memory struct {
 	// Unshown has, for each fellow with a Fell, the stamp that this run was not shown to hold as its Last.
 	// It may hold it all the same, since a peer that has long caught up shows only its present run.
 	Unshown []Heard `cbor:"5,keyasint,omitzero"`
+	// WasDoubled is as in standing.Report.
+	WasDoubled bool `cbor:"6,keyasint,omitzero"`
 }
 
 // Within reports whether it lists no more than a reply may.

@@ -16,8 +16,8 @@ import (
 func (l *leasing) renew(t *table, level standing.Level, now time.Duration) (next *table) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	wall := l.Clock.Now()
-	l.renewer = lease.Self{ID: l.self, Memory: l.stamps.recall(), Wall: wall, Doubled: l.Overlay.Standing().Doubled}
+	wall, stands := l.Clock.Now(), l.Overlay.Standing()
+	l.renewer = lease.Self{ID: l.self, Memory: l.stamps.recall(stands), Wall: wall, Doubled: stands.Doubled}
 	next = &table{stretches: make([]stretch, 0, len(t.stretches))}
 	for _, s := range t.stretches {
 		if slices.Contains(l.requested, s.name) {

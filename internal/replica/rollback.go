@@ -17,6 +17,7 @@ import (
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -310,11 +311,14 @@ func (s *stamps) hear(from peerid.ID, disk lease.Lineage) {
 	s.fellows[from] = heard
 }
 
-func (s *stamps) recall() lease.Memory {
+func (s *stamps) recall(stands standing.Report) lease.Memory {
 	own := s.own(false)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return lease.Memory{Own: own, CopiedIn: s.copiedIn, Fellows: toTell(s.fellows), Forks: toTell(s.forks), Unshown: toTell(s.unshown)}
+	return lease.Memory{
+		Own: own, CopiedIn: s.copiedIn, WasDoubled: stands.WasDoubled,
+		Fellows: toTell(s.fellows), Forks: toTell(s.forks), Unshown: toTell(s.unshown),
+	}
 }
 
 func toTell[V any](ofFellows map[peerid.ID]V) []V {

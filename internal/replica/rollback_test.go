@@ -9,6 +9,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -56,7 +57,7 @@ func TestAFellowNoticesExactlyTheDisksThatLackAStampItHasHeard(t *testing.T) {
 				fellow.hear(id, peer.own(false))
 				heard = heard || made && peer.synced.Count > 0
 				suspects := func(h lease.Heard) bool { return h.Fell != 0 || !peer.own(false).Holds(h.Last) }
-				if noticed := slices.ContainsFunc(fellow.recall().Fellows, suspects); noticed != lost {
+				if noticed := slices.ContainsFunc(fellow.recall(standing.Report{}).Fellows, suspects); noticed != lost {
 					t.Fatalf("seed %d, run %d: noticed %v, lost %v", seed, run, noticed, lost)
 				} else if noticed {
 					falls++
@@ -98,8 +99,8 @@ func TestACopyThatHasCaughtUpInItsWindowIsStillOneWhereItWasPushedOut(t *testing
 		}
 		peer.stamp()
 		peer.start(peer.disk, uint32(3+i))
-		if until := peer.copyUntil(later); peer.behind || until != caughtUpAt.Unix() || peer.recall().CopiedIn != step.copiedIn {
-			t.Errorf("after step %d: behind %t, a copy until %d and in run %d", i, peer.behind, until, peer.recall().CopiedIn)
+		if until := peer.copyUntil(later); peer.behind || until != caughtUpAt.Unix() || peer.recall(standing.Report{}).CopiedIn != step.copiedIn {
+			t.Errorf("after step %d: behind %t, a copy until %d and in run %d", i, peer.behind, until, peer.recall(standing.Report{}).CopiedIn)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/metakey"
@@ -65,6 +66,27 @@ func TestASetThatLosesFourVotersWhileOneRestartsSavesUnderTheFlag(t *testing.T) 
 			})
 		})
 	}
+}
+
+// Its original may be running at the old address, and be the fifth vote of the four.
+func TestAVoterThatStartsAtANewAddressIsNoFifthVote(t *testing.T) {
+	inShrunkenNetwork(t, 24, func(w *world, voters []*device) {
+		w.start()
+		w.publish(1)
+		time.Sleep(due)
+		setState(voters[5:9], simnet.Asleep)
+		voters[4].host = must(w.net.Add(voters[4].host.Link()))
+		w.restart(voters[4])
+		time.Sleep(due)
+		post := must(w.writer.Publish(w.ctx, api.Draft{Text: word}))
+		for _, want := range []api.State{api.Pending, api.Saved} {
+			time.Sleep(80 * time.Second)
+			if got := must(w.writer.Receipt(w.ctx, post.ID)).State; got != want {
+				w.Fatalf("the post is %s, want %s", got, want)
+			}
+			setState(voters[5:6], simnet.Awake)
+		}
+	})
 }
 
 // The sleepers push their stand-ins out of earshot, and the three deaths defeat any roll call.
