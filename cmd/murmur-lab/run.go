@@ -27,7 +27,7 @@ import (
 )
 
 // The scenarios that are drawn from the seed.
-const scheduleScenario, handoverScenario, cutsScenario = "schedule", "handover", "cuts"
+const scheduleScenario, handoverScenario, cutsScenario, napsScenario = "schedule", "handover", "cuts", "naps"
 
 // settingFlags are the settings that have a flag of their own, as name and usage.
 var settingFlags = [][2]string{
@@ -54,7 +54,7 @@ func runCommand() *cobra.Command {
 		Use:   "run SCENARIO",
 		Short: "Run a scenario and check it",
 		Long: "Run a scenario and check it. SCENARIO is the path of a scenario file or one of:\n  " +
-			strings.Join(append(scenario.Names(), scheduleScenario, handoverScenario, cutsScenario), ", ") +
+			strings.Join(append(scenario.Names(), scheduleScenario, handoverScenario, cutsScenario, napsScenario), ", ") +
 			"\nThe exit code is 1 if a promise was broken or the run was starved of CPU, and 2 if the run could not be done.",
 		Example: "  murmur-lab run storm --peers 2000 --load 10 --strict\n  murmur-lab run calm --mode virtual --set stalls=5%",
 		Args:    cobra.ExactArgs(1),
@@ -105,6 +105,8 @@ func (o *runOptions) settings(cmd *cobra.Command, name string) (scenario.Setting
 		s = plan.HandoverSchedule(s.Seed)
 	case cutsScenario:
 		s = plan.CutSchedule(s.Seed)
+	case napsScenario:
+		s = plan.NapSchedule(s.Seed)
 	default:
 		if s, err = scenario.Load(name); err != nil {
 			return s, err

@@ -27,7 +27,7 @@ type schedulesOptions struct {
 	jobs       int
 	set        []string
 	handovers  bool
-	cuts       bool
+	cuts, naps bool
 }
 
 func schedulesCommand() *cobra.Command {
@@ -37,14 +37,16 @@ func schedulesCommand() *cobra.Command {
 		Short: "Run seeded fault schedules on small networks, in virtual time",
 		Long: "Run seeded fault schedules on small networks, in virtual time, one process a core.\n" +
 			"A failure prints its seed and keeps its history. `murmur-lab run schedule --seed S` repeats one,\n" +
-			"`murmur-lab run handover --seed S` one of those with hand-overs, and `murmur-lab run cuts --seed S` a sequence of cuts.",
+			"`murmur-lab run handover --seed S` one of those with hand-overs, `murmur-lab run cuts --seed S` a sequence of cuts,\n" +
+			"and `murmur-lab run naps --seed S` a story of sleepers.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
 	cmd.Flags().StringVar(&o.seeds, "seeds", "1-100", "the seeds to run, as `FIRST-LAST` or one number")
 	cmd.Flags().BoolVar(&o.handovers, "handovers", false, "run the schedules whose faults and hostile peers strike during hand-overs")
 	cmd.Flags().BoolVar(&o.cuts, "cuts", false, "run the sequences of cuts, a fifth of them on 200 peers or more")
-	cmd.MarkFlagsMutuallyExclusive("handovers", "cuts")
+	cmd.Flags().BoolVar(&o.naps, "naps", false, "run the stories in which members sleep through cuts and retirements")
+	cmd.MarkFlagsMutuallyExclusive("handovers", "cuts", "naps")
 	cmd.Flags().IntVar(&o.jobs, "jobs", runtime.GOMAXPROCS(0), "run `N` schedules at once")
 	cmd.Flags().StringVar(&o.out, "out", "", "keep failed runs under `DIR` (default: a new temporary folder)")
 	cmd.Flags().StringArrayVar(&o.set, "set", nil, "override a setting in every schedule, as `NAME=VALUE`")
@@ -57,6 +59,8 @@ func (o *schedulesOptions) scenario() string {
 		return handoverScenario
 	case o.cuts:
 		return cutsScenario
+	case o.naps:
+		return napsScenario
 	}
 	return scheduleScenario
 }

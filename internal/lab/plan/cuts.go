@@ -19,7 +19,8 @@ const (
 	Frozen
 	Asleep
 	Down
-	Gone // for good
+	Gone    // for good
+	Retired // gone, and every operator whose peer is awake says so
 )
 
 // Seat is one peer's lot during a stage.

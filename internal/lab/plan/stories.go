@@ -66,7 +66,7 @@ func FitCuts(s *scenario.Settings) {
 
 func drawStages(s *scenario.Settings) ([]Stage, error) {
 	var names []string
-	for _, story := range append(slices.Clip(stories), pauseStory) {
+	for _, story := range slices.Concat(stories, napStories, []story{pauseStory}) {
 		if names = append(names, story.name); story.name == s.Cuts {
 			q := &sequence{rng: rand.New(rand.NewPCG(s.Seed, 3)), peers: s.Peers}
 			q.Seats, q.order = make([]Seat, s.Peers), q.rng.Perm(s.Peers)
@@ -92,6 +92,7 @@ func (p *Plan) drawCuts() (err error) {
 		return fmt.Errorf("this sequence of cuts needs for = %v", lasts)
 	}
 	for _, stage := range p.Stages {
+		p.Beyond = p.Beyond || len(stage.RetiredSeats()) > 0
 		for len(p.Peers) < len(stage.Seats) {
 			p.Peers = append(p.Peers, Peer{Joins: stage.At + time.Millisecond}) // once its side is cut
 		}

@@ -20,6 +20,8 @@ type cutter struct {
 	seated   []*fleet.Peer
 	comeBack []func()
 	heals    []func()
+	// lostKeys has the key of each seat's peer, once that is gone.
+	lostKeys []string
 	// sides is the peers on each side that has any.
 	sides atomic.Pointer[[][]*fleet.Peer]
 }
@@ -32,7 +34,9 @@ func (r *runner) runCuts() {
 		return
 	}
 	c := &cutter{runner: r, seated: slices.Concat(first, r.fleet.Peers[len(first):]), comeBack: make([]func(), len(r.fleet.Peers))}
+	c.lostKeys = make([]string, len(c.seated))
 	c.enter(&plan.Stage{}, &stages[0])
+	c.record(&stages[0], stages[1].At)
 	crowd := &crowd{cutter: c}
 	crowd.start()
 	for i := 1; i < len(stages) && r.until(stages[i].At); i++ {
@@ -77,6 +81,16 @@ func (c *cutter) enter(before, stage *plan.Stage) {
 	}
 	c.sides.Store(new(slices.DeleteFunc(sides[:], func(side []*fleet.Peer) bool { return len(side) == 0 })))
 	fleet.Each(changed, func(p *fleet.Peer) { c.setPresence(seatOf[p], stage.Seats[seatOf[p]].Presence) })
+	c.retireSeats(stage.RetiredSeats())
+}
+
+// retireSeats gives the word on them to every peer that is awake.
+func (c *cutter) retireSeats(seats []int) {
+	if len(seats) > 0 {
+		c.retire(c.fleet.Select((*fleet.Peer).Awake), func(key string) bool {
+			return slices.ContainsFunc(seats, func(seat int) bool { return c.lostKeys[seat] == key })
+		})
+	}
 }
 
 func (c *cutter) setPresence(seat int, presence plan.Presence) {
@@ -93,9 +107,15 @@ func (c *cutter) setPresence(seat int, presence plan.Presence) {
 	case plan.Down:
 		c.comeBack[seat] = p.Kill()
 	case plan.Gone:
+		if status, err := p.Status(c.ctx); err == nil {
+			c.lostKeys[seat] = status.Peer
+		}
 		c.leave(p)
+	case plan.Retired:
 	}
 }
+
+var presenceFaults = []string{plan.Up: "cut", plan.Frozen: "pause", plan.Asleep: "nap", plan.Down: "kill", plan.Gone: "leave", plan.Retired: "leave"}
 
 // record lists the peers of each side, by what they are doing and in the order of the ring.
 func (c *cutter) record(stage *plan.Stage, until time.Duration) {
@@ -107,7 +127,7 @@ func (c *cutter) record(stage *plan.Stage, until time.Duration) {
 	}
 	c.recordFault("stage", c.now(), until, stage.Move)
 	for side := range plan.Sides {
-		for presence, kind := range []string{plan.Up: "cut", plan.Frozen: "pause", plan.Asleep: "nap", plan.Down: "kill", plan.Gone: "leave"} {
+		for presence, kind := range presenceFaults {
 			var peers []*fleet.Peer
 			for i, seat := range stage.Seats {
 				if seat == (plan.Seat{Side: side, Presence: plan.Presence(presence)}) {

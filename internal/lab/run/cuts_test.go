@@ -26,6 +26,18 @@ func TestASampleOfCutSchedules(t *testing.T) {
 	}
 }
 
+func TestASampleOfNapSchedules(t *testing.T) {
+	// In seed 22, eight neighbours of twelve are retired. Most survivors knew no set of their first ranges.
+	for seed, shrunken := range map[uint64]bool{3: false, 22: true} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			settings := plan.NapSchedule(seed)
+			settings.Shrunken = shrunken
+			mustPass(t, settings)
+		})
+	}
+}
+
 func TestTheFlagEndsWithinTenSecondsOfAPause(t *testing.T) {
 	for _, seed := range []uint64{1, 4, 5} { // four of five sleep; four of seven freeze; three of seven do
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

@@ -46,7 +46,12 @@ func (r *runner) retireTheLost() {
 		}
 		running[status.Peer] = true
 	}
-	fleet.Each(survivors, func(p *fleet.Peer) {
+	r.retire(survivors, func(key string) bool { return !running[key] })
+}
+
+// retire gives some peers the word on the lost among those that they list.
+func (r *runner) retire(told []*fleet.Peer, isLost func(key string) bool) {
+	fleet.Each(told, func(p *fleet.Peer) {
 		session := p.Session()
 		if session == nil || p.Link.NAT {
 			return
@@ -54,7 +59,7 @@ func (r *runner) retireTheLost() {
 		members, err := session.Client.Peers(r.ctx)
 		var lost []string
 		for _, m := range members {
-			if !running[m.Peer] {
+			if isLost(m.Peer) {
 				lost = append(lost, m.Peer)
 			}
 		}

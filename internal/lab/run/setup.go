@@ -70,6 +70,7 @@ func (r *runner) prepare() error {
 	if err != nil {
 		return err
 	}
+	net.Shrunken = s.Shrunken
 	r.placeHostile(net.From)
 	r.watchInsides(net)
 	if s.Blackout > 0 {
