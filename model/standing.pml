@@ -9,6 +9,8 @@
  * peers with sound disks, no two sides have a level at all; and
  * no bloc is Whole, even by an earlier census, while one that has a level has ousted it.
  *
+ * With HEALS, ending every cut in any state lets the network go on.
+ *
  * Groups of blocs are bit masks. -DWITHOUT=RULE takes one rule out, and a property
  * must then fail.
  */
@@ -39,6 +41,9 @@
 #define BACKED_KEEPERS  24
 #define UNSURE_DROPPERS 25
 #define LISTS_REMEMBERED 26
+#define YIELD_BY_DATES  27
+#define RESTORED_YIELDS 28
+#define SPLIT_IS_STUCK  29
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -50,6 +55,12 @@
 #endif
 #ifndef NEWCOMERS
 #define NEWCOMERS 0 /* the blocs that have yet to join */
+#endif
+#ifndef JOINERS
+#define JOINERS 0   /* more that have, and that enrol as returners do */
+#endif
+#ifndef HEALS
+#define HEALS 0     /* 1 checks, in every state, what a heal would lead to */
 #endif
 #ifndef BORROWERS
 #define BORROWERS 0 /* the blocs that may give up their baseline */
@@ -69,6 +80,12 @@
 #ifndef MORTAL
 #define MORTAL 0    /* the blocs that may die, and then be retired by any of the others */
 #endif
+#ifndef MOVERS
+#define MOVERS 0    /* those of them that nobody retires, since newcomers are the same peers at new places */
+#endif
+#ifndef REPLACED
+#define REPLACED 0  /* the blocs that stop for good once all have seated the joiners. Disks go back only when they have been dropped */
+#endif
 #ifndef LIARS
 #define LIARS 0     /* the weight of members that are on every side and vote for everything, as copies may */
 #endif
@@ -87,6 +104,7 @@
 #define BLOCS 4
 #endif
 #define ALL          ((1 << BLOCS) - 1)
+#define FIRST        (ALL & ~NEWCOMERS & ~JOINERS)
 #define one(i)       (1 << (i))
 #define has(mask, i) (((mask) >> (i)) & 1)
 #define weigh(m)     (has(m, 0) * (WEIGHTS / 1000000) + has(m, 1) * (WEIGHTS / 10000 % 100) + \
@@ -101,13 +119,15 @@ typedef Bloc {
 	unsigned struck : 5;
 	unsigned fresh : 5;  /* seated since the earlier census, and so within a Term */
 	unsigned disowned : 5; /* those that were dropped with its vote as a newcomer */
+	unsigned later : 5;    /* the joiners that have enrolled since it was last Whole */
 	byte heardOf;          /* the longer list that its voters had when it last seated somebody, or 0 */
 	unsigned unsaved : 5 /* strikes that a restart would undo */
 }
 
 Bloc bloc[BLOCS];
 byte cuts;
-byte returning; /* the blocs that have given up their baseline, and have yet to enrol again */
+byte returning = JOINERS; /* the blocs that have given up their baseline, and have yet to enrol again */
+byte yielded; /* those of them that report their successors' list in place of their own */
 byte dead;
 bit bridged;
 byte earlier, backers; /* a bloc that is still Whole by an earlier census, and its voters then */
@@ -117,7 +137,7 @@ byte whole, split;
 byte unsure; /* the newcomers that have disowned some, and have since seated one of those or are short */
 byte ripe; /* the returning that would be Whole by their own baseline */
 
-hidden byte weight[32];
+hidden byte weight[32], turn, actor;
 hidden byte p, q, u, answer, seats, sides[BLOCS], keeps[BLOCS], backed, shorts, worst, latest, longest, longer, agree, carried, outvoted, entered, dropped, stricken, ahead;
 
 #define share(votes, total) (100 * weight[votes] >= WHOLE_SHARE * (total))
@@ -144,7 +164,7 @@ inline widen() {
 		latest = latest && !(has(me.counts & ~borrowing, q) && weight[bloc[q].counts] > weight[me.counts]);
 		longer = 0;
 		for (u : 0 .. BLOCS - 1) {
-			longer = longer | (has(answer & me.counts & ~(rule(RETURNERS_LIST) -> 0 : borrowing), u) && weight[bloc[u].listed] >= weight[bloc[q].listed]) << u
+			longer = longer | (has(answer & me.counts & ~(rule(RETURNERS_LIST) -> yielded : borrowing), u) && weight[bloc[u].listed] >= weight[bloc[q].listed]) << u
 		}
 		longest = (rule(LONGER_LISTS) && 100 * honest(longer) > 28 * weight[answer & me.counts] && weight[bloc[q].listed] > longest ->
 			weight[bloc[q].listed] : longest)
@@ -195,6 +215,7 @@ inline survey() {
 	whole = whole & ~borrowing & ~dead; split = split & ~borrowing & ~dead;
 
 	for (p : 0 .. BLOCS - 1) {
+		me.later = (has(whole, p) -> 0 : me.later);
 		assert(!has(whole | split, p) || bridged || (whole & ~me.reach) == 0);
 		assert(!has(split, p) || bridged || LIARS + OLD > 0 || (split & ~me.reach) == 0);
 		for (q : 0 .. BLOCS - 1) {
@@ -208,8 +229,8 @@ inline survey() {
 }
 
 /* A table takes in all evictions and admissions at once. A borrower seats all of its table without a vote. */
-inline follow() {
-	p = _pid;
+inline follow(who) {
+	p = who;
 	me.live = me.reach; me.listed = me.listed | me.live;
 	me.counts = me.counts | (has(borrowing, p) -> me.live : 0);
 	me.struck = me.struck & ~(has(returning, p) -> me.live : 0);
@@ -217,8 +238,8 @@ inline follow() {
 }
 
 /* Makes the changes of the baseline that a census carries. */
-inline amend() {
-	p = _pid; widen(); carried = 0; outvoted = 0;
+inline amend(who) {
+	p = who; widen(); carried = 0; outvoted = 0;
 	for (q : 0 .. BLOCS - 1) {
 		agree = (has(me.live, q) -> having(live, q) :
 			answer & ~(having(listed, q) & ~having(struck, q)) & ~promised(q) & ~freshVoters & ~(rule(DURABLE_STRIKES) -> having(unsaved, q) : 0));
@@ -250,8 +271,8 @@ inline amend() {
 }
 
 /* A borrower with a Whole lender strikes all that it has evicted, and drops them by the votes of those who answer. */
-inline prune() {
-	p = _pid; answer = me.reach & me.counts; dropped = 0;
+inline prune(who) {
+	p = who; answer = me.reach & me.counts; dropped = 0;
 	for (q : 0 .. BLOCS - 1) {
 		dropped = dropped | (has(me.struck & ~me.live, q) && share(answer & ~(having(listed, q) & ~having(struck, q)), weight[answer])) << q
 	}
@@ -261,14 +282,63 @@ inline prune() {
 }
 
 /* It goes by its own baseline again once that shows it Whole, and most lenders seat it in one that is within an eighth of it. */
-inline enrol() {
-	p = _pid; answer = me.reach & me.listed & ~borrowing; agree = 0;
+inline enrol(who) {
+	p = who; answer = me.reach & me.listed & ~borrowing; agree = 0;
 	for (q : 0 .. BLOCS - 1) {
 		agree = agree | (8 * weight[bloc[q].counts ^ me.counts] <= weight[me.counts]) << q
 	}
 	agree = agree & answer & having(counts, p) & having(live, p) & ~having(struck, p);
 	returning = returning & ~((has(ripe, p) && 2 * weight[agree] > weight[answer]) << p);
+	yielded = yielded & returning;
+	for (q : 0 .. BLOCS - 1) { bloc[q].later = bloc[q].later | JOINERS & one(p) & ~returning }
 	printf("blocs %d still borrow\n", returning)
+}
+
+/* A bloc with no level gives up its baseline if all who answer have enrolled since it was Whole, and count just themselves and it. */
+inline yield(who) {
+	p = who; answer = me.reach & me.listed; agree = one(p);
+	for (q : 0 .. BLOCS - 1) {
+		agree = agree | (has(~me.counts & ~borrowing & (rule(YIELD_BY_DATES) -> me.later : ALL), q) &&
+			bloc[q].counts == answer && bloc[q].listed == answer && bloc[q].struck == 0) << q
+	}
+	yielded = yielded | (answer != one(p) && (answer & ~agree) == 0 && rule(RESTORED_YIELDS)) << p;
+	returning = returning | yielded;
+	me.counts = me.counts | (has(yielded, p) -> me.live : 0);
+	printf("blocs %d have yielded\n", yielded)
+}
+
+#define mayYield(b) (JOINERS > 0 && has(bloc[b].reach & ~(whole | split | borrowing), b))
+#define living      (ALL & ~dead)
+#define givesUp     (turn >= 4 * BLOCS && !has(whole | borrowing, actor) && whole != 0)
+#define ROUNDS      12
+
+/*
+ * Those who are alive meet, and take turns. All must come to be Whole on their own baselines, or
+ * else all must be stuck, from where revive.pml goes on. After some rounds, one Whole lender will do.
+ */
+inline heal() {
+	for (p : 0 .. BLOCS - 1) { me.reach = living * has(living, p) }
+	for (turn : 0 .. ROUNDS * BLOCS - 1) {
+		survey(); actor = turn % BLOCS;
+		if
+		:: whole == (living & ~NEWCOMERS) -> break
+		:: else
+		fi;
+		if
+		:: !has(living, actor)
+		:: has(living, actor) && bloc[actor].live != living -> follow(actor)
+		:: else ->
+			if
+			:: lent(actor) -> prune(actor); enrol(actor)
+			:: has(whole, actor) || has(split, actor) && !givesUp -> amend(actor)
+			:: givesUp -> returning = returning | one(actor); follow(actor)
+			:: mayYield(actor) && !givesUp -> yield(actor)
+			:: else
+			fi
+		fi
+	}
+	survey();
+	assert(whole == (living & ~NEWCOMERS) || whole == 0 && (dead & ~MOVERS) == 0 && (split == 0 || rule(SPLIT_IS_STUCK)))
 }
 
 /* Bloc 0 is on the side that is not named. A bridged cut parts the two blocs that are. */
@@ -280,8 +350,10 @@ inline cut(side, isBridged) {
 	printf("blocs %d are cut off, bridged %d\n", side, bridged)
 }
 
+#define atRest(b) (has(dead, b) || has(whole, b) && bloc[b].counts == living)
+#define settled   (atRest(0) && atRest(1) && atRest(2) && atRest(3) && atRest(BLOCS - 1))
 #define own bloc[_pid]
-#define named     (own.listed & (rule(RETIRE_THE_DEAD) -> dead : ~own.reach))
+#define named     (own.listed & (rule(RETIRE_THE_DEAD) -> dead & ~MOVERS : ~own.reach))
 #define mayRetire (has(whole | split, _pid) || (own.reach | dead) == ALL || !rule(NO_OTHERS_RUN))
 #define retirable (mayRetire && !has(dead, _pid) -> named : 0)
 
@@ -294,15 +366,18 @@ inline retire() {
 
 active [BLOCS] proctype peers() {
 end:	do
-	:: d_step { own.live != own.reach -> follow(); survey(); skip }
-	:: d_step { has(whole | split, _pid) && (own.live != own.counts || own.live != own.listed || own.struck != 0 || own.heardOf > 0) -> amend(); survey(); skip }
-#if BORROWERS > 0
+	:: d_step { own.live != own.reach -> follow(_pid); survey(); skip }
+	:: d_step { has(whole | split, _pid) && (own.live != own.counts || own.live != own.listed || own.struck != 0 || own.heardOf > 0) -> amend(_pid); survey(); skip }
+#if JOINERS > 0
+	:: d_step { mayYield(_pid) -> yield(_pid); survey(); skip }
+#endif
+#if BORROWERS + JOINERS > 0
 	:: d_step {
 		has(BORROWERS & ~returning & own.reach, _pid) && (outranked(_pid) || !rule(BETTER_LENDER)) ->
-		returning = returning | one(_pid); printf("bloc %d borrows\n", _pid); follow(); survey(); skip
+		returning = returning | one(_pid); printf("bloc %d borrows\n", _pid); follow(_pid); survey(); skip
 	}
-	:: d_step { lent(_pid) && own.listed != own.live -> prune(); survey(); skip }
-	:: d_step { lent(_pid) -> enrol(); survey(); skip }
+	:: d_step { lent(_pid) && own.listed != own.live -> prune(_pid); survey(); skip }
+	:: d_step { lent(_pid) -> enrol(_pid); survey(); skip }
 #endif
 #if MORTAL > 0
 	:: d_step {
@@ -315,7 +390,8 @@ end:	do
 #endif
 #if OLD > 0
 	:: d_step {
-		has(OLD & own.reach, _pid) -> own.live = ALL & ~NEWCOMERS; own.listed = own.live; own.counts = own.live; own.struck = 0;
+		has(OLD & own.reach, _pid) && (REPLACED == 0 || dead != 0 && settled) ->
+		own.later = JOINERS & ~returning; own.live = FIRST; own.listed = own.live; own.counts = own.live; own.struck = 0;
 		printf("bloc %d goes back to its first disk\n", _pid); survey(); skip
 	}
 #endif
@@ -336,7 +412,7 @@ active proctype network() {
 	d_step {
 		for (u : 0 .. ALL) { weight[u] = weigh(u) + LIARS }
 		for (p : 0 .. BLOCS - 1) {
-			me.reach = ALL; me.live = ALL & ~NEWCOMERS | one(p); me.listed = me.live; me.counts = me.live
+			me.reach = ALL; me.live = FIRST | one(p); me.listed = me.live; me.counts = me.live
 		}
 		survey(); skip
 	}
@@ -348,6 +424,12 @@ end:	do
 		cuts < CUTS -> select (side : 0 .. 7);
 		d_step { side = 2 * side; cut(side, 0); side = 0; survey(); skip }
 	}
+#endif
+#if REPLACED > 0
+	:: d_step { dead == 0 && settled -> dead = REPLACED; cut(0, 0); survey(); skip }
+#endif
+#if HEALS
+	:: d_step { printf("all meet\n"); heal(); cuts = CUTS }
 #endif
 #if BRIDGES > 0
 	:: d_step { cuts < CUTS -> cut(12, 1); survey(); skip }

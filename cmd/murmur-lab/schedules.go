@@ -37,8 +37,8 @@ func schedulesCommand() *cobra.Command {
 		Short: "Run seeded fault schedules on small networks, in virtual time",
 		Long: "Run seeded fault schedules on small networks, in virtual time, one process a core.\n" +
 			"A failure prints its seed and keeps its history. `murmur-lab run schedule --seed S` repeats one,\n" +
-			"`murmur-lab run handover --seed S` one of those with hand-overs, `murmur-lab run cuts --seed S` a sequence of cuts,\n" +
-			"and `murmur-lab run naps --seed S` a story of sleepers.",
+			"`murmur-lab run handover --seed S` one of those with hand-overs,\n" +
+			"`murmur-lab run cuts --seed S` a sequence of cuts, and `murmur-lab run naps --seed S` one of naps.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}

@@ -268,7 +268,7 @@ func closesBy(by standard, group []Report, s, named Set) bool {
 }
 
 // carryWithRestarted adds the votes of those whose disks no voter knows to have gone back.
-// Where none is to spare, one whose key may be in use elsewhere counts as a copy: it may be a snapshot, which does not know.
+// Where none is to spare, one whose key may be in use elsewhere counts as a copy: it may be a snapshot.
 func (by standard) carryWithRestarted(group []Report, s Set, v votes, restarted []Report, spare int) bool {
 	copies := 0
 	for _, r := range restarted {

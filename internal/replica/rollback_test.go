@@ -99,8 +99,10 @@ func TestACopyThatHasCaughtUpInItsWindowIsStillOneWhereItWasPushedOut(t *testing
 		}
 		peer.stamp()
 		peer.start(peer.disk, uint32(3+i))
-		if until := peer.copyUntil(later); peer.behind || until != caughtUpAt.Unix() || peer.recall(standing.Report{}).CopiedIn != step.copiedIn {
-			t.Errorf("after step %d: behind %t, a copy until %d and in run %d", i, peer.behind, until, peer.recall(standing.Report{}).CopiedIn)
+		copiedIn := peer.recall(standing.Report{}).CopiedIn
+		if until := peer.copyUntil(later); peer.behind || until != caughtUpAt.Unix() || copiedIn != step.copiedIn {
+			t.Errorf("after step %d: behind %t, a copy until %d and in run %d",
+				i, peer.behind, until, copiedIn)
 		}
 	}
 }

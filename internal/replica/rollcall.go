@@ -182,11 +182,12 @@ func (r *Replica) maySaveReformed(s *stretch, p ring.Position, level standing.Le
 		elsewhere := quorum.Count(set, func(m peerid.Peer) bool { return !s.Named.Has(m.ID) && !r.Overlay.Retired(m) })
 		return elsewhere >= min(ring.Quorum, set.Majority())
 	}
-	return level == standing.Whole && !slices.ContainsFunc(s.Forced, mayGoOn) && (slices.ContainsFunc(s.Forced, ended) || r.followsTheRetired(s, p))
+	return level == standing.Whole && !slices.ContainsFunc(s.Forced, mayGoOn) &&
+		(slices.ContainsFunc(s.Forced, ended) || r.followsTheRetired(s, p))
 }
 
-// followsTheRetired reports whether most of a position's voters are retired, and too few others have left to go on there.
-// Their successors may have been too far from it to know any of its sets.
+// followsTheRetired reports whether most of a position's voters are retired, and too few others have left to go on
+// there. Their successors may have been too far from it to know any of its sets.
 func (r *Replica) followsTheRetired(s *stretch, p ring.Position) bool {
 	roll := r.Overlay.Roll(ring.Arc{From: p - 1, To: r.Rules.Position(s.lastReplica())}, 0)
 	return len(roll.Retired) > ring.Voters/2 && len(roll.Absent)-len(roll.Retired) < ring.Quorum

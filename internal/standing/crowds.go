@@ -2,7 +2,8 @@ package standing
 
 import "slices"
 
-// While crowds join, baselines differ by members that some peers have never met. These two memories keep the shares overlapping then.
+// While crowds join, baselines differ by members that some peers have never met.
+// These two memories keep the shares overlapping then.
 
 // disown notes a newcomer's vote to drop a member. A peer with a baseline takes such a vote back only by another, but a
 // newcomer seats whomever it meets, and its vote also makes a side with members that it has not met.
@@ -13,7 +14,8 @@ func (s *State) disown(m Motion) {
 	}
 }
 
-// mayRecant reports whether a newcomer may be on a side with members that it has voted to drop. It then votes as a returner does.
+// mayRecant reports whether a newcomer may be on a side with members that it has voted to drop.
+// It then votes as a returner does.
 func (s *State) mayRecant() bool {
 	seated := func(m Motion) bool {
 		for st := range s.within(m.places()) {

@@ -115,7 +115,10 @@ func (c *cutter) setPresence(seat int, presence plan.Presence) {
 	}
 }
 
-var presenceFaults = []string{plan.Up: "cut", plan.Frozen: "pause", plan.Asleep: "nap", plan.Down: "kill", plan.Gone: "leave", plan.Retired: "leave"}
+var presenceFaults = []string{
+	plan.Up: "cut", plan.Frozen: "pause", plan.Asleep: "nap", plan.Down: "kill",
+	plan.Gone: "leave", plan.Retired: "leave",
+}
 
 // record lists the peers of each side, by what they are doing and in the order of the ring.
 func (c *cutter) record(stage *plan.Stage, until time.Duration) {

@@ -144,7 +144,7 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(choice{&s.Disks, []string{MemoryDisks, FileDisks}}, "disks", "the stores of packed peers: memory or files")
 	f.Var(choice{&s.Start, []string{PreparedStart, JoinStart}}, "start", "prepared tables and stores, or the real join protocol: prepared or join")
 	f.Var(toggle{&s.Cold}, "cold", "reuse sessions, address proofs and a peer's own table no more often than among 400,000 peers")
-	f.Var(toggle{&s.Shrunken}, "shrunken", "a prepared network is what is left of a large one, and keeps the rules for 435 members or more")
+	f.Var(toggle{&s.Shrunken}, "shrunken", "a prepared network keeps the rules for 435 members or more")
 	f.Var(toggle{&s.Sparse}, "sparse", "from 128 members on, a prepared table holds only its neighbourhood; cold implies it")
 	f.Var(toggle{&s.FullTables}, "full-tables", "a prepared table holds 1,789 members, as among 400,000 peers, or all if there are fewer")
 	f.Var(toggle{&s.SmallShards}, "small-shards", "shards split at 4,096 posts, not 65,536, and get lanes far sooner")
