@@ -174,12 +174,25 @@ func (c *crowd) pollPending() {
 func (c *crowd) readOutboxes() bool {
 	peers := c.fleet.Select(func(p *fleet.Peer) bool {
 		status, err := p.Status(c.ctx)
-		return err == nil && status.Outbox > 0
+		return err == nil && status.Outbox > 0 && status.Outbox > c.overtakenEdits(p)
 	})
 	if len(peers) > 0 {
 		c.recordFault(check.UnsavedWrites, c.now(), c.now(), "", peers...)
 	}
 	return len(peers) > 0
+}
+
+// overtakenEdits counts a peer's changes of profiles that wait for their users, since another device's came first.
+func (c *crowd) overtakenEdits(p *fleet.Peer) (n int) {
+	if session := p.Session(); session != nil {
+		pending, _ := session.Client.Pending(c.ctx) // an error excuses none
+		for _, write := range pending {
+			if write.Held == api.ByProfile {
+				n++
+			}
+		}
+	}
+	return n
 }
 
 // sweepSides searches for every word on each side, since a side may be wrong about only a few ranges.
