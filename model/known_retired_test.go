@@ -8,11 +8,11 @@ import (
 	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
-func TestKnownBugTwoCrowdsAndAMovingCutLeaveTwoSides(t *testing.T) {
+func TestKnownBugARetirementBesideAnUnmetCrowdLeavesTwoSides(t *testing.T) {
 	requireSpin(t)
 	t.Parallel()
 	const file = "standing.pml"
-	bounds := []string{"WEIGHTS=93076683", "NEWCOMERS=12", "CUTS=3"}
+	bounds := []string{"WEIGHTS=30254545", "NEWCOMERS=8", "MORTAL=4", "SIDES=1002"}
 	dir, report := verify(t, file, bounds, "-O0")
 	knownbug.Always(t, func() error {
 		if strings.Contains(report, "assertion violated") {
