@@ -148,6 +148,28 @@ func TestSmallRepliesCannotStarveANeighboursRepair(t *testing.T) {
 	})
 }
 
+func TestNoUploadIsSpentOnRefusingWritesThatCameTogether(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		b := n.start(0, Config{UploadBitsPerSecond: 100_000})
+		write.Handle(b.Endpoint, func(context.Context, peerid.Peer, order) ([]byte, error) {
+			time.Sleep(10 * time.Millisecond) // all are let in before the first is answered
+			return make([]byte, 300), nil
+		})
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		for i := range 40 {
+			writer := n.start(10+i, unlimited)
+			wg.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+				defer cancel()
+				if _, err := write.Call(ctx, writer.Endpoint, b.peer, order{}); err != nil {
+					t.Errorf("write %d: %v", i, err)
+				}
+			})
+		}
+	})
+}
+
 func TestSmallRepliesCannotStarvePages(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		const span = 10 * time.Second
