@@ -33,7 +33,7 @@ const (
 	// AdviceBytes is the room that a lookup leaves for advice.
 	AdviceBytes = 40*RelaysAdvised + 10*RumoursTold + 30
 	// Paths is the number of contacts that a search asks.
-	Paths = 4
+	Paths = 5
 )
 
 // IsLong reports whether relays serve a read from their tree of long pages.

@@ -77,11 +77,11 @@ func TestASparingLookupWidensOnceItIsNeeded(t *testing.T) {
 		w.prepared(40, 1)
 		client, needed := w.peers[40], make(chan struct{})
 		sparing := RouteOptions{Class: transport.Search, Sparing: true, Needed: needed}
-		if n := len(client.routes(w.position(), sparing)); n != agreeingPaths {
+		if n := len(client.routes(w.position(), sparing)); n != searchPaths {
 			t.Errorf("%d routes while sparing", n)
 		}
 		close(needed)
-		if n := len(client.routes(w.position(), sparing)); n != searchPaths {
+		if n := len(client.routes(w.position(), sparing)); n != searchPaths+1 {
 			t.Errorf("%d routes once needed", n)
 		}
 	})

@@ -10,7 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-// Holders returns the replicas and standbys whose answers would count, by the routes alone.
+// Holders returns the replicas and standbys whose answers would make a whole one, by the routes alone.
 func (c *Canvass[T]) Holders() (holders lease.Set) {
 	if !c.roster.settled() {
 		return nil
@@ -18,7 +18,7 @@ func (c *Canvass[T]) Holders() (holders lease.Set) {
 	c.Due(c.voicesDue)
 	for _, route := range c.Routes() {
 		for _, peer := range route.Peers {
-			if holders.Has(peer.ID) || !c.roster.routed(peer.ID, overlay.RoutePeers) || c.outranked(peer.ID) {
+			if holders.Has(peer.ID) || !c.roster.confirms(naming(peer.ID, overlay.RoutePeers)) || c.outranked(peer.ID) {
 				continue
 			}
 			if c.near(&Respondent[T]{place: c.Link.Rules.Position(peer)}) {

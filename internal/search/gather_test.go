@@ -34,7 +34,7 @@ var update = flag.Bool("update", false, "rewrite the indented lines of the trans
 //	read TYPICAL [strained] [long] [given|rumoured=LIST] [proofs] [ticket]   begins one, with that round trip
 //	AT route CONTACT [LIST] [relays=LIST] [reach] [shielded] [later] [earlier]   its clock is so by 15 s
 //	AT route CONTACT LIST started|stalls           it has started the read, and promises letters in 50 ms or 5 s
-//	AT routes                                      three contacts name the peers 1 to 7
+//	AT routes                                      four contacts name the peers 1 to 7
 //	AT page LIST [empty] [doubt] [new] [mark] [more] [cut] [lags] [votes=LIST] [stale] [aged] [leads]
 //	AT busy LIST, AT declines LIST, AT wait
 //
@@ -124,7 +124,7 @@ func (p *player) play(line string, words []string) {
 	switch words[1] {
 	case "wait":
 	case "routes":
-		for _, contact := range peersIn("31,32,33") {
+		for _, contact := range peersIn("31,32,33,34") {
 			p.step(pageEvent{At: at, Route: &overlay.Route{From: contact, Peers: peersIn("1,2,3,4,5,6,7")}})
 		}
 	case "route":
@@ -253,7 +253,9 @@ func (p *player) step(e pageEvent) {
 		does = append(does, call)
 	}
 	if p.wake, p.done = actions.Wake, got != nil; p.done {
-		flaw := []string{"flawless", "bare", "contested", "lapsed", "short", "doubted", "stuck", "no quorum"}[got.flaw]
+		flaw := []string{
+			"flawless", "bare", "contested", "lapsed", "short", "unconfirmed", "doubted", "stuck", "no quorum",
+		}[got.flaw]
 		ms, flag := e.At.Sub(noon).Milliseconds(), strings.Repeat(", flagged", btoi(got.doubtful || len(got.lone) > 0))
 		fmt.Fprintf(&p.out, "    %d ends: %s, %d results%s\n", ms, flaw, p.g.matchesAbove(got.floor), flag)
 	} else if len(does) > 0 {

@@ -30,6 +30,8 @@ const (
 	lapsed
 	// short: it lacks a record that some page refers to, or a word on a hand-over.
 	short
+	// unconfirmed: it rests on only three holders or contacts, in a network that has more.
+	unconfirmed
 	// doubted: no quorum is sure, though those in doubt are so few that they may be lying.
 	doubted
 	// stuck: a quorum has answered, but its page gets nowhere.
@@ -96,7 +98,10 @@ func (g *gather) merge() gathered {
 	if !doubtful {
 		pages = sure
 	}
-	got := g.mergePages(pages, pages)
+	got, isConfirmed := g.mergePages(pages, pages, g.convincing), false
+	if !doubtful {
+		got, isConfirmed = g.confirm(got, pages)
+	}
 	has := func(f flaw, found bool) {
 		if found {
 			got.flaw = max(got.flaw, f)
@@ -110,7 +115,7 @@ func (g *gather) merge() gathered {
 	// Four pages that list a result overrule its marks. Three may have agreed to show a deleted post.
 	if doubted := g.markedResults(got.marks); len(doubted) > 0 {
 		backers := vouching(pages, doubted)
-		if rest := g.mergePages(backers, pages); rest.flaw == flawless && len(backers) > ring.Quorum {
+		if rest := g.mergePages(backers, pages, g.confirmed); rest.flaw == flawless && len(backers) > ring.Quorum {
 			got = rest
 		} else {
 			has(contested, quorum.Count(heard, func(p rankedPage) bool { return p.marksAny(doubted) }) == 1)
@@ -119,7 +124,7 @@ func (g *gather) merge() gathered {
 	dissent := slices.ContainsFunc(heard, g.dissents)
 	got.responders, got.doubters = respondersOf(answers), len(answers)-len(sure)
 	// A peer that will not send what it refers to is a liar, unless many are too busy to.
-	got.doubtful = doubtful || dissent && g.Link.Strained
+	got.doubtful = !isConfirmed || dissent && g.Link.Strained
 	got.lagging = doubtful && slices.ContainsFunc(heard, func(p rankedPage) bool { return p.Body.ReaderLags })
 	if !got.doubtful && got.usable() {
 		got.support = g.supportOf(pages, &got)
@@ -127,8 +132,20 @@ func (g *gather) merge() gathered {
 	has(bare, g.isBare(got))
 	has(lapsed, doubtful)
 	has(short, dissent)
+	has(unconfirmed, !doubtful && !isConfirmed)
 	has(doubted, doubtful && got.doubters < ring.Quorum)
 	return got
+}
+
+// confirm returns as much of a quorum's page as is confirmed, or all of it and false. A page that would
+// leave nothing of it confirms nothing, or one liar could keep every result from the answer.
+func (g *gather) confirm(byQuorum gathered, pages []rankedPage) (gathered, bool) {
+	got := g.mergePages(pages, pages, g.confirmed)
+	isEmptied := got.flaw > byQuorum.flaw && len(got.handovers) == 0 && g.matchesAbove(got.floor) == 0
+	if !got.usable() || isEmptied {
+		return byQuorum, false
+	}
+	return got, true
 }
 
 func (g *gather) markedResults(marks []wire.Mark) []*posting.Record {
@@ -138,12 +155,21 @@ func (g *gather) markedResults(marks []wire.Mark) []*posting.Record {
 	return marked(g.pool.results(g.read.Low), marks)
 }
 
-// mergePages relies on as few of the first candidates as are convincing. Hand-overs come from all pages.
-func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
+// standard says whether some pages, chosen out of so many, are enough to go by.
+type standard func(pages []rankedPage, outOf int) bool
+
+// fewestOf returns how many of the first candidates meet the standard, or one more than there are.
+func (enough standard) fewestOf(candidates []rankedPage, outOf int) int {
 	n := 1
-	for n <= len(candidates) && !g.convincing(candidates[:n], len(all)) {
+	for n <= len(candidates) && !enough(candidates[:n], outOf) {
 		n++
 	}
+	return n
+}
+
+// mergePages relies on as few of the first candidates as are enough. Hand-overs come from all pages.
+func (g *gather) mergePages(candidates, all []rankedPage, enough standard) (got gathered) {
+	n := enough.fewestOf(candidates, len(all))
 	if n > len(candidates) {
 		return gathered{flaw: noQuorum}
 	}
@@ -167,7 +193,7 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 		}
 	}
 	var lone int
-	got.handovers, lone = g.handoversOf(all, got.floor)
+	got.handovers, lone = g.handoversOf(all, got.floor, enough)
 	got.folded = g.foldedOf(candidates, got.handovers)
 
 	// A page that is not full can afford to wait for even the newest post, which may be the reader's own.
@@ -231,11 +257,21 @@ func (g *gather) askedBetween(floor, high posting.ID) []*posting.Record {
 }
 
 func (g *gather) convincing(pages []rankedPage, outOf int) bool {
+	return g.Convincing(answersOf(pages), outOf)
+}
+
+// confirmed is the standard for a whole answer. An admission is part of a write, which goes by a quorum.
+func (g *gather) confirmed(pages []rankedPage, outOf int) bool {
+	lookedUp := quorum.Count(pages, func(p rankedPage) bool { return g.holders.Has(p.From) })
+	return g.convincing(pages, outOf) && (g.read.Admitting || lookedUp > ring.Quorum || g.Confirmed(answersOf(pages)))
+}
+
+func answersOf(pages []rankedPage) []pageAnswer {
 	answers := make([]pageAnswer, len(pages))
 	for i, p := range pages {
 		answers[i] = p.Answer
 	}
-	return g.Convincing(answers, outOf)
+	return answers
 }
 
 func without[T any](items []T, which func(T) bool) []T {
@@ -243,8 +279,10 @@ func without[T any](items []T, which func(T) bool) []T {
 }
 
 // handoversOf returns the hand-overs to follow, and the number of shards behind those that no quorum shows. Nobody
-// relies on a hand-over before every replica with a lease has it, so one that a quorum lacks is left.
-func (g *gather) handoversOf(pages []rankedPage, floor posting.ID) (follow []shard.Handover, lone int) {
+// relies on a hand-over before every replica with a lease has it, so one that enough pages lack is left.
+func (g *gather) handoversOf(
+	pages []rankedPage, floor posting.ID, enough standard,
+) (follow []shard.Handover, lone int) {
 	shown, orderOf := map[shard.Handover]int{}, g.read.Shard.OrderOf
 	for _, p := range pages {
 		onPage := map[shard.Handover]bool{}
@@ -260,7 +298,7 @@ func (g *gather) handoversOf(pages []rankedPage, floor posting.ID) (follow []sha
 		mayHave := func(p rankedPage) bool {
 			return orderOf(p.Body.Floor) > h.Range.Last() || slices.Contains(p.Body.Handovers, h)
 		}
-		if n == len(pages) || !g.convincing(without(pages, mayHave), len(pages)) {
+		if n == len(pages) || !enough(without(pages, mayHave), len(pages)) {
 			follow = append(follow, h)
 			if n < g.Needs() {
 				lone += 1 << h.LaneBits

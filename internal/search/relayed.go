@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -152,11 +153,16 @@ func (g *gather) awaitsHolders(p *pagePeer) bool {
 	return hasAnswered(p) && len(p.Answer.Body.Ballot.Votes) > 0 && g.holders == nil && len(g.Holders()) == 0
 }
 
-// lacksHolders reports whether there are such votes, and the routes will not say whose count.
+// lacksHolders reports whether there are such votes or unconfirmed pages, and the routes will not say whose count.
 func (g *gather) lacksHolders() bool {
 	nameless := without(g.Routes(), func(route overlay.Route) bool { return len(route.Peers) > 0 })
 	unnamed := len(g.given) > 0 || len(nameless) >= witnesses || len(nameless) == 1 && nameless[0].Local
-	return unnamed && slices.ContainsFunc(g.relaysAsked(), g.awaitsHolders)
+	return unnamed && (slices.ContainsFunc(g.relaysAsked(), g.awaitsHolders) || g.lacksFourthContact())
+}
+
+func (g *gather) lacksFourthContact() bool {
+	answers := g.Answers()
+	return g.holders == nil && len(answers) > ring.Quorum && !g.Confirmed(answers)
 }
 
 // takeUnproven adds what relays have sent to the pool, for an answer that is flagged anyway. A post

@@ -15,9 +15,10 @@ import (
 
 const (
 	// It takes toShow votes for a candidate to be a result, and toOmit without it for it to be none.
-	toShow, toOmit = ring.Quorum, ring.Quorum + 1
-	// Most is the votes of a full ballot, which always do one of the two, and never both.
-	Most = toShow + toOmit - 1
+	// Three liars can do neither.
+	toShow, toOmit = ring.Quorum + 1, ring.Quorum + 1
+	// Most is the votes of a full ballot, which never do both.
+	Most = 6
 	// Fewest is the votes that can prove anything.
 	Fewest = toOmit
 	// Ample votes still count with a reader that does not know one of the voters.

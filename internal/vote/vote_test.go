@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -61,12 +62,22 @@ func TestHostileHoldersAndRelaysNeitherHideNorBringBack(t *testing.T) {
 		if !ok || !storm.IsGenuine(b) || noon.Sub(o.AsOf) > 10*time.Second {
 			continue
 		}
-		if proven++; !slices.Contains(o.Results, saved) || hostile < toShow && slices.Contains(o.Results, deleted) {
+		if proven++; !slices.Contains(o.Results, saved) || slices.Contains(o.Results, deleted) {
 			t.Fatalf("seed %d: %d hostile holders have hidden a post or brought one back", seed, hostile)
 		}
 	}
 	if proven < 50 {
 		t.Errorf("only %d ballots proved anything", proven)
+	}
+}
+
+// Whatever rule a reader has, it hides a post in the one run or refuses a true page in the other.
+func TestFourLiarsSendTheBallotOfFourHonestHolders(t *testing.T) {
+	saved := wire.Refs{refAt(time.Minute, 0)}
+	picked := ballotOf(saved, nil, nil, nil, nil, saved, saved, saved)
+	picked.Votes = picked.Votes[:Fewest] // by a hostile relay
+	if lie, truth := Join([]wire.Ballot{picked}, nil), ballotOf(nil, nil, nil, nil, nil); !reflect.DeepEqual(lie, truth) {
+		t.Error("a reader could tell the liars from four who have no post, beside three who are asleep")
 	}
 }
 
@@ -112,7 +123,8 @@ func TestAPersonIsNotLostBetweenVersions(t *testing.T) {
 	if o, ok := Count(ballotOf(all, former, former, latter, latter, nil, nil), content, holders); ok {
 		t.Errorf("two votes for each version prove %d results", len(o.Results))
 	}
-	if o, _ := Count(ballotOf(all, former, latter, latter, latter), content, holders); !slices.Equal(o.Results, latter) {
+	o, _ := Count(ballotOf(all, former, latter, latter, latter, latter), content, holders)
+	if !slices.Equal(o.Results, latter) {
 		t.Errorf("one vote for an old version leaves %d results", len(o.Results))
 	}
 }

@@ -15,40 +15,14 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// silentlyWrong searches a few times, and describes the first answer that is whole and has other posts than these.
-func (w *world) silentlyWrong(want []string) error {
-	for range 5 {
-		if found, partial := w.search(w.reader, word); !partial && !slices.Equal(found, want) {
-			return fmt.Errorf("a whole answer has %d posts, and should have %d", len(found), len(want))
-		}
-	}
-	return nil
-}
-
-// cutReaderFromHonestHolders stands for replicas and standbys that are late.
-func (w *world) cutReaderFromHonestHolders() {
-	w.net.Cut(addresses(w.reader), addresses(honestOf(w.from(wordShard().Position())[:7])...))
-}
-
-func TestKnownBugThreeReplicasHidePosts(t *testing.T) {
-	withThreeDroppers(t, nil, func(w *world, earlier []string, _ []*device) {
-		saved := append(w.publish(3), earlier...)
-		time.Sleep(due)
-		w.expect(saved)
-		w.cutReaderFromHonestHolders()
-		knownbug.Always(w.T, func() error { return w.silentlyWrong(saved) })
-	})
-}
-
-func TestKnownBugThreeReplicasShowADeletedPost(t *testing.T) {
+func TestKnownBugFourReplicasHidePosts(t *testing.T) {
 	simulate(t, 12, func(w *world) {
-		w.corrupt(w.replicas(wordShard())[:ring.Quorum], resurrect())
+		w.corrupt(w.replicas(wordShard())[:ring.Quorum+1], emptyPages())
+		post := must(w.signerOf(w.writer).Post(time.Now().Add(-time.Hour), word))
+		w.plantIn(wordShard(), post)
 		w.start()
-		saved := w.publish(3)
-		w.delete(saved[0])
-		time.Sleep(due)
 		w.cutReaderFromHonestHolders()
-		knownbug.Always(w.T, func() error { return w.silentlyWrong(saved[1:]) })
+		knownbug.Always(w.T, func() error { return w.silentlyWrong([]string{post.ID.String()}) })
 	})
 }
 

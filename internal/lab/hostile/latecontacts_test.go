@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -72,11 +73,19 @@ func TestTwoContactsCannotHaveAPostSavedOnNoReplica(t *testing.T) {
 	})
 }
 
+func TestThreeContactsHideNoPostsWithoutAFlag(t *testing.T) {
+	for try := range 4 { // a false route is not always narrow enough to be followed
+		t.Run(fmt.Sprint(try), func(t *testing.T) {
+			simulate(t, 40, func(w *world) { w.check(w.searchAmongLiars(3)) })
+		})
+	}
+}
+
 // Anyone can check a peer's place, but not that no other lies before it.
-func TestKnownBugThreeContactsHidePosts(t *testing.T) {
+func TestKnownBugFourContactsHidePosts(t *testing.T) {
 	knownbug.InOneOf(t, 8, func(t *testing.T) (bug error) {
 		simulate(t, 40, func(w *world) {
-			bug = w.searchAmongLiars(3)
+			bug = w.searchAmongLiars(4)
 		})
 		return bug
 	})

@@ -1,0 +1,111 @@
+package hostile
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// silentlyWrong searches a few times, and describes the first answer that is whole and has other posts than these.
+func (w *world) silentlyWrong(want []string) error {
+	for range 5 {
+		if found, partial := w.search(w.reader, word); !partial && !slices.Equal(found, want) {
+			return fmt.Errorf("a whole answer has %d posts, and should have %d", len(found), len(want))
+		}
+	}
+	return nil
+}
+
+// cutReaderFromHonestHolders stands for replicas and standbys that are late.
+func (w *world) cutReaderFromHonestHolders() {
+	w.net.Cut(addresses(w.reader), addresses(honestOf(w.from(wordShard().Position())[:7])...))
+}
+
+func TestThreeReplicasHideNoPostsWithoutAFlag(t *testing.T) {
+	withThreeDroppers(t, nil, func(w *world, earlier []string, _ []*device) {
+		saved := append(w.publish(3), earlier...)
+		time.Sleep(due)
+		w.expect(saved)
+		w.cutReaderFromHonestHolders()
+		w.check(w.silentlyWrong(saved))
+	})
+}
+
+func TestThreeReplicasShowNoDeletedPostWithoutAFlag(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.corrupt(w.replicas(wordShard())[:ring.Quorum], resurrect())
+		w.start()
+		saved := w.publish(3)
+		w.delete(saved[0])
+		time.Sleep(due)
+		w.cutReaderFromHonestHolders()
+		w.check(w.silentlyWrong(saved[1:]))
+	})
+}
+
+func emptyPages() []trick {
+	return onPages(func(_ *agent, read *wire.Read, page *wire.Page) {
+		if read.Shard == wordShard() {
+			*page = emptyPage(read)
+		}
+	})
+}
+
+func TestThreeReplicasHideNoHandover(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		post := must(w.signerOf(w.writer).Post(time.Now().Add(-time.Hour), word))
+		w.plantIn(w.plantHandover(wordShard(), post.ID, 40), post)
+		w.corrupt(w.replicas(wordShard())[:ring.Quorum], emptyPages())
+		w.start()
+		w.expect([]string{post.ID.String()})
+	})
+}
+
+func TestAnswersAreWholeRightAfterTwoCrashes(t *testing.T) {
+	for _, members := range []int{5, 6, 7, 12} {
+		t.Run(fmt.Sprint(members), func(t *testing.T) {
+			simulate(t, members, func(w *world) {
+				w.start()
+				saved := w.publish(3)
+				time.Sleep(due)
+				for _, d := range w.replicas(wordShard())[:2] {
+					d.host.Unplug()
+				}
+				for range 30 {
+					if found, partial := w.search(w.reader, word); partial || !slices.Equal(found, saved) {
+						w.Fatalf("%d posts of %d (partial: %t)", len(found), len(saved), partial)
+					}
+					time.Sleep(time.Second)
+				}
+			})
+		})
+	}
+}
+
+func TestThreeReplicasAloneStillShowEverySavedPost(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		old := must(w.signerOf(w.writer).Post(time.Now().Add(-time.Hour), word))
+		w.plantIn(w.plantHandover(w.plantHandover(w.plantHandover(wordShard(), old.ID, 36), old.ID, 40), old.ID, 44), old)
+		var alone atomic.Bool
+		w.corrupt(w.members, []trick{on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+			isSelf := func(d *device) bool { return d.peer().ID == c.self.ID }
+			if alone.Load() && !slices.ContainsFunc(w.replicas(c.request.Body.Shard)[:ring.Quorum], isSelf) {
+				return wire.Reply[wire.Page]{}, transport.ErrSilent
+			}
+			return c.honest()
+		})})
+		w.start()
+		saved := append(w.publish(3), old.ID.String())
+		time.Sleep(due)
+		alone.Store(true)
+		if found, partial := w.search(w.reader, word); !partial || !slices.Equal(found, saved) {
+			w.Errorf("%d posts of %d (partial: %t)", len(found), len(saved), partial)
+		}
+	})
+}
