@@ -30,7 +30,9 @@ const (
 // behaviours are the storm's six kinds of hostile peer, in the order in which they are dealt out.
 func behaviours() []behaviour {
 	return []behaviour{
-		{"forge", slices.Concat(forgePages(forgeries()...), misplaceRecords(), poisonRepair(forgeries()...), forgeRulings())},
+		{"forge", slices.Concat(
+			forgePages(forgeries()...), misplaceRecords(), poisonRepair(forgeries()...), forgeRulings(), mimicPosts(),
+		)},
 		{"withhold", slices.Concat(withholdPages(concealments()...), dropWrites(), falseSummaries())},
 		{"resurrect", resurrect()},
 		{"mislead", slices.Concat(
@@ -38,7 +40,7 @@ func behaviours() []behaviour {
 			inventHandovers(inventions()...), inventEvictions(), lieAsReader(),
 		)},
 		{"silent", keepSilent()},
-		{"flood", slices.Concat(flood(floods()...), endlessSummaries(), cheatRate())},
+		{"flood", slices.Concat(flood(floods()...), endlessSummaries(), cheatRate(), fillWithProfiles(falseHome, cardShard))},
 	}
 }
 

@@ -14,13 +14,6 @@ func (w *world) signerOf(d *device) posting.Signer {
 	return posting.Signer{Network: w.rules.ID(), Secret: d.Key}
 }
 
-// mimicOf returns a stranger's tombstone for a post of its own that would have a record's time and sum.
-func (w *world) mimicOf(record *posting.Record) *posting.Record {
-	id, tag := record.ID, w.reader.author().Tag()
-	copy(id[8+copy(id[8:], tag[:]):], record.Sum[:])
-	return must(w.signerOf(w.reader).Tombstone(id))
-}
-
 func TestAStrangersTombstonesKeepNothingOutOfAFold(t *testing.T) {
 	for name, deleted := range map[string]bool{"a post": false, "a tombstone": true} {
 		t.Run(name, func(t *testing.T) {
@@ -36,7 +29,7 @@ func TestAStrangersTombstonesKeepNothingOutOfAFold(t *testing.T) {
 					saved = append([]string{record.ID.String()}, saved...)
 				}
 				w.plant(w.holdersOf(lane), shard.Entry{Shard: lane, Record: record})
-				w.plant(holders, shard.Entry{Shard: wordShard(), Record: w.mimicOf(record)})
+				w.plant(holders, shard.Entry{Shard: wordShard(), Record: mimic(w.signerOf(w.reader), record)})
 				// A stranger would write them again as fast as the home drains them.
 				w.corrupt(w.members, []trick{on(wire.MoveMethod, func(drainCall) (none wire.Reply[wire.Moved], _ error) {
 					return none, transport.ErrBusy

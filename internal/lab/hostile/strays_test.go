@@ -1,0 +1,57 @@
+package hostile
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// A storm that passes with these tricks shows something only if their records get in.
+
+func TestTheStormsMimicsReachTheHomeOfALane(t *testing.T) {
+	simulate(t, 20, func(w *world) {
+		lanes := shard.Handover{Range: sleepInto(time.Second), LaneBits: 2}
+		post := must(w.signerOf(w.writer).Post(time.Now(), word))
+		lane, liar := wordShard().Child(lanes, post.ID.Order()), w.from(wordShard().Position())[10]
+		w.plant(w.holdersOf(wordShard()), shard.Entry{Shard: wordShard(), Handover: lanes})
+		w.plantIn(lane, post)
+		w.lanesStayOpen = true
+		w.corrupt([]*device{liar}, mimicPosts())
+		w.start()
+		liar.agent.targets.Add(lane, struct{}{})
+		time.Sleep(due)
+		isMimic := func(e shard.Entry) bool {
+			return e.Record != nil && e.Record.Kind == posting.Tombstone &&
+				wire.RefToPost(e.Record.ID) == wire.RefToPost(post.ID)
+		}
+		if !slices.ContainsFunc(w.entries(w.replicas(wordShard())[0], wordShard()), isMimic) {
+			w.Error("the home has no tombstone with the post's reference")
+		}
+		w.expect([]string{post.ID.String()})
+	})
+}
+
+func TestTheStormsProfilesReachFalseHomesAndTheShardsOfCards(t *testing.T) {
+	simulate(t, 20, func(w *world) {
+		post := must(w.signerOf(w.writer).Post(time.Now().Add(-time.Hour), word))
+		child, atChild := w.plantChild(wordShard(), post.ID, shard.People)
+		w.plantIn(child, post)
+		w.corrupt(w.members[:1], fillWithProfiles(falseHome), fillWithProfiles(cardShard))
+		w.start()
+		w.members[0].agent.targets.Add(child, struct{}{})
+		time.Sleep(due)
+		cards := shard.CardOf(post.Author.Tag()).Shard
+		for name, s := range map[string]shard.Shard{"the false home": atChild, "the card's shard": cards} {
+			isProfile := func(e shard.Entry) bool { return e.Record != nil && e.Record.Kind == posting.Profile }
+			if n := quorum.Count(w.entries(honestOf(w.replicas(s))[0], s), isProfile); n < int(due/strayPause)/2 {
+				w.Errorf("%s has only %d profiles", name, n)
+			}
+		}
+		w.expect([]string{post.ID.String()})
+	})
+}
