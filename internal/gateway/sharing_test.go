@@ -83,6 +83,7 @@ func TestIdleConnectionsKeepNobodyWaiting(t *testing.T) {
 				t.Fatal(err)
 			}
 			reply.Body.Close()
+			synctest.Wait() // the server calls a connection idle only after its reply has gone
 		}
 		_, _ = io.ReadAll(visitors[0]) // until it is closed
 		if took := time.Since(began); took > 0 {
