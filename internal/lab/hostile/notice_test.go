@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -20,11 +22,20 @@ import (
 
 // advising counts the honest members whose advice on an errand to the word's home satisfies a test.
 func (w *world) advising(errand wire.Errand, test func(wire.Advice) bool) int {
-	return quorum.Count(honestOf(w.members), func(d *device) bool {
-		reply, err := overlay.LookupMethod.Call(w.ctx, w.reader.Client().Endpoint, d.peer(), overlay.Lookup{Pos: wordShard().Home, Note: wire.EncodeNote(errand)})
-		w.check(err)
-		return test(wire.DecodeNote[wire.Advice](reply.Note))
-	})
+	var passed atomic.Int32
+	var calls errgroup.Group // all at once, since advice lapses
+	lookup := overlay.Lookup{Pos: wordShard().Home, Note: wire.EncodeNote(errand)}
+	for _, d := range honestOf(w.members) {
+		calls.Go(func() error {
+			reply, err := overlay.LookupMethod.Call(w.ctx, w.reader.Client().Endpoint, d.peer(), lookup)
+			if test(wire.DecodeNote[wire.Advice](reply.Note)) {
+				passed.Add(1)
+			}
+			return err
+		})
+	}
+	w.check(calls.Wait())
+	return int(passed.Load())
 }
 
 func (w *world) hintingLanes(order uint64) int {
