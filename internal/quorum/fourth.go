@@ -31,5 +31,13 @@ func (t *Tally[T]) Confirmed(group []Answer[T]) bool {
 	})
 }
 
+// NeedsToConfirm is Needs, for a word that whole answers will rest on.
+func (t *Tally[T]) NeedsToConfirm() int {
+	if t.roster.hasStandbys() {
+		return ring.Quorum + 1
+	}
+	return t.Needs()
+}
+
 // LookingUp reports whether more routes may come.
 func (t *Tally[T]) LookingUp() bool { return !t.lookupOver }

@@ -24,7 +24,7 @@ import (
 // A hot term's home is needed by neither writers nor readers, because its contacts hand out an
 // outline of it. They have it from a few keepers just beyond the holders, and only those ask the home.
 const (
-	keepers, keepersAsked = 12, ring.Quorum + 1
+	keepers, keepersAsked = 12, hot.Paths
 	// keptFor is how long a keeper answers from one look at the home.
 	keptFor = 500 * time.Millisecond
 	// outlineSpan is how far back an outline lists lanes, so that posts which were held up still find theirs.
@@ -152,6 +152,10 @@ func (r *Relay) fetchOutline(key outlineKey) (o hot.Outline, ok bool) {
 			for ; more > 0 && len(spare) > 0; more, spare = more-1, spare[1:] {
 				round.AskRelay(quorum.Target{Peer: spare[0], Role: wire.AsRelay})
 			}
+			if routes != nil && !hedgeAt.IsZero() {
+				round.AllSeven = true // two replicas may be away
+				round.AskStandbys()
+			}
 			more, hedgeAt = 2, time.Now().Add(2*stragglerTime)
 			round.WakeAt(hedgeAt)
 		}
@@ -164,7 +168,7 @@ func (r *Relay) fetchOutline(key outlineKey) (o hot.Outline, ok bool) {
 				all = append(all, hot.OutlineOf(wire.Outline{Since: page.Since, Vacant: max(page.Vacant, first), AgeMS: page.AgeMS}, page.Handovers, a.Asked))
 			}
 		}
-		if o, ok = hot.Agreed(home, all, round.Needs()); ok && settleAt.IsZero() {
+		if o, ok = hot.Agreed(home, all, round.NeedsToConfirm()); ok && settleAt.IsZero() {
 			settleAt = time.Now().Add(stragglerTime)
 			round.WakeAt(settleAt)
 		}

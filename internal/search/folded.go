@@ -8,16 +8,16 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// foldedOf returns the lanes of which a convincing group of pages has the newest records.
-func (g *gather) foldedOf(pages []rankedPage, handovers []shard.Handover) (folded []wire.Folded) {
+// foldedOf returns the lanes of which enough pages have the newest records.
+func (g *gather) foldedOf(pages []rankedPage, handovers []shard.Handover, enough standard) (folded []wire.Folded) {
 	for _, lanes := range handovers {
 		from := func(p rankedPage) uint64 { return g.claimOf(p, lanes).From }
 		showing := without(pages, func(p rankedPage) bool { return from(p) == 0 })
 		slices.SortFunc(showing, func(a, b rankedPage) int { return cmp.Compare(from(a), from(b)) })
 		for _, last := range showing {
 			group := without(showing, func(p rankedPage) bool { return from(p) > from(last) })
-			if g.convincing(group, len(pages)) {
-				except := g.unfolded(lanes, group, len(pages))
+			if enough(group, len(pages)) {
+				except := g.unfolded(lanes, group, len(pages), enough)
 				folded = append(folded, wire.Folded{Lanes: lanes, From: from(last), Except: except})
 				break
 			}
@@ -26,15 +26,15 @@ func (g *gather) foldedOf(pages []rankedPage, handovers []shard.Handover) (folde
 	return folded
 }
 
-// unfolded returns the lanes that so many of a group except that the rest are not convincing.
-func (g *gather) unfolded(lanes shard.Handover, group []rankedPage, outOf int) (numbers []uint8) {
+// unfolded returns the lanes that so many of a group except that the rest are not enough.
+func (g *gather) unfolded(lanes shard.Handover, group []rankedPage, outOf int, enough standard) (numbers []uint8) {
 	for _, p := range group {
 		numbers = append(numbers, g.claimOf(p, lanes).Except...)
 	}
 	slices.Sort(numbers)
 	return slices.DeleteFunc(slices.Compact(numbers), func(lane uint8) bool {
 		excepts := func(p rankedPage) bool { return slices.Contains(g.claimOf(p, lanes).Except, lane) }
-		return g.convincing(without(group, excepts), outOf)
+		return enough(without(group, excepts), outOf)
 	})
 }
 

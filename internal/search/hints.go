@@ -15,6 +15,9 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
+// An outline stands in for the holders' pages, so like those it takes more than three peers, who may be liars.
+const agreeingOutlines = ring.Quorum + 1
+
 // witnesses is the number of contacts whose routes a reader relies on.
 const witnesses = 2
 
@@ -70,7 +73,7 @@ func (h *hints) note(home ring.Position, route overlay.Route, asked time.Time) {
 	}
 	if advice.Outline != nil && !t.local && len(t.outlines) < hot.Paths {
 		t.outlines, t.local = append(t.outlines, hot.OutlineOf(*advice.Outline, advice.Lanes, asked)), route.Local && len(t.outlines) == 0
-		if t.local || len(t.outlines) == ring.Quorum {
+		if t.local || len(t.outlines) == agreeingOutlines {
 			close(t.witnessed)
 		}
 	}
@@ -88,8 +91,7 @@ func (t termHints) outline(home shard.Shard) (hot.Outline, bool) {
 	if t.local {
 		return hot.Agreed(home, t.outlines, 1)
 	}
-	// It stands in for the replicas' pages, so like those it takes more than two peers, who may be liars.
-	return hot.Agreed(home, t.outlines, ring.Quorum)
+	return hot.Agreed(home, t.outlines, agreeingOutlines)
 }
 
 // lookUp looks up a term's home for a search, and shows each route to the search's hints. A later

@@ -194,7 +194,7 @@ func (g *gather) mergePages(candidates, all []rankedPage, enough standard) (got 
 	}
 	var lone int
 	got.handovers, lone = g.handoversOf(all, got.floor, enough)
-	got.folded = g.foldedOf(candidates, got.handovers)
+	got.folded = g.foldedOf(candidates, got.handovers, enough)
 
 	// A page that is not full can afford to wait for even the newest post, which may be the reader's own.
 	exhausted := got.floor == g.read.Low || len(got.handovers) > int(g.read.Handovers)/2

@@ -26,15 +26,15 @@ func TestAPageOfProofsAddsOnlyWhatWasDoubted(t *testing.T) {
 	}
 }
 
-func TestOnlyThreeOutlinesThatAgreeEndASearch(t *testing.T) {
+func TestOnlyFourOutlinesThatAgreeEndASearch(t *testing.T) {
 	term := shard.Word("storm")
 	for name, c := range map[string]struct {
 		sinces []uint64
 		want   uint64
 	}{
-		"a third has not answered": {[]uint64{9, 9}, 0},
-		"it knows an older post":   {[]uint64{9, 9, 5}, 5},
-		"one of four is lying":     {[]uint64{9, 9, 0, 9}, 9},
+		"a fourth has not answered": {[]uint64{9, 9, 9}, 0},
+		"it knows an older post":    {[]uint64{9, 9, 9, 5}, 5},
+		"one of five is lying":      {[]uint64{9, 9, 0, 9, 9}, 9},
 	} {
 		var h hints
 		for _, since := range c.sinces {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -64,6 +65,39 @@ func TestThreeReplicasHideNoHandover(t *testing.T) {
 		w.corrupt(w.replicas(wordShard())[:ring.Quorum], emptyPages())
 		w.start()
 		w.expect([]string{post.ID.String()})
+	})
+}
+
+func TestThreeReplicasFeignNoFold(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.lanesStayOpen = true
+		saved := w.plantLanes(time.Now().Add(-due), []spell{{2, 8, time.Millisecond}})
+		w.corrupt(w.replicas(wordShard())[:ring.Quorum], claimFolds())
+		w.start()
+		w.expect(saved)
+	})
+}
+
+func TestThreeReplicasFeignNoOutline(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		crowd := w.addCrowd(crowdSize)
+		post := must(w.signerOf(w.writer).Post(time.Now().Add(-time.Hour), word))
+		w.plantIn(wordShard(), post)
+		w.corrupt(w.replicas(wordShard())[:ring.Quorum], onPages(func(_ *agent, _ *wire.Read, page *wire.Page) {
+			if page.Since != 0 {
+				page.Since = posting.OrderAt(time.Now())
+			}
+		}))
+		w.start()
+		throng(crowd, 5*time.Second, func(by *device) { w.search(by, word) })
+		outlining := func(isTrue bool) int {
+			return w.advising(wire.Errand{Query: 1}, func(a wire.Advice) bool {
+				return a.Outline != nil && isTrue == (a.Outline.Since <= post.ID.Order())
+			})
+		}
+		if misled, right := outlining(false), outlining(true); misled > 0 || right == 0 {
+			w.Errorf("%d contacts say that the word is younger than its post, and %d have a true outline", misled, right)
+		}
 	})
 }
 
