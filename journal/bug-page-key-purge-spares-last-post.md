@@ -6,4 +6,6 @@
 
 **Cause.** `leave.js` has a copy of the rule that was mended only in Go.
 
-**Fix.** None yet, and no test shows it.
+**Fix.** The first pass deletes all that it finds, and the second waits for those deletes. The copy also lacked the shorter and patient pages of `api.AllMatches`, and so could list nothing on a poor link. It has them now.
+
+**Test.** `TestAKeyFilesPurgeTakesAPostThatIsDatedAheadEvenOnAPoorLink`, in Chromium.

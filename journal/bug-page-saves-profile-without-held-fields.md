@@ -6,4 +6,6 @@
 
 **Cause.** The dialog takes a held edit for the current profile, and sends only what differs from it.
 
-**Fix.** None yet, and no test shows it.
+**Fix.** The dialog passes over held edits, as the peer does. Nor does a held edit keep the line of a later, saved one at `pending`.
+
+**Test.** `TestAHeldEditIsNotTakenForTheProfile`, in Chromium.

@@ -6,4 +6,6 @@
 
 **Cause.** Since 9d99f269 a failure empties the list (`#forgetUnconfirmed`) but keeps the cursor, from which `more` goes on.
 
-**Fix.** None yet, and no test shows it.
+**Fix.** A list that a failure has emptied is read again from its top, and counts as having gaps until then.
+
+**Test.** `TestTryAgainAfterBackReadsTheListFromItsTop`, in Chromium.

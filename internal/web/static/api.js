@@ -64,7 +64,7 @@ async function open(method, path, { query, body, signal }) {
 
 /** Returns the reply's JSON, or throws an APIError. */
 export async function call(method, path, { query, body, signal } = {}) {
-  const timeout = AbortSignal.timeout(timeoutMs[method] ?? timeoutMs.other);
+  const timeout = AbortSignal.timeout(method === "GET" && !query?.patient ? timeoutMs.GET : timeoutMs.other);
   try {
     const response = await open(method, path, { query, body, signal: signal ? AbortSignal.any([signal, timeout]) : timeout });
     return await response.json();

@@ -93,9 +93,9 @@ async function deleteEach(line, identity) {
   const states = new Map();
   const counted = (state) => [...states.values()].filter((one) => one === state).length;
   const showProgress = () => line.show("pending", `${counted("saved")} deleted so far. Keep this tab open: only it can sign the deletes.`);
-  const { until } = await writeWithKey(identity.key, { purge: { all: true } });
-  async function deleteListed() {
-    const ids = await postsOfOwnKey(identity.key, until);
+  const begun = await writeWithKey(identity.key, { purge: { all: true } });
+  async function deleteListed(until) {
+    const ids = await postsOfOwnKey(identity.key, until, states);
     for (const id of states.keys()) if (!ids.has(id)) states.set(id, "saved"); // it has left the outbox and the network
     for (const id of ids) {
       if (states.get(id) === "saved") continue;
@@ -109,8 +109,9 @@ async function deleteEach(line, identity) {
     }
     showProgress();
   }
-  await Promise.all([deleteListed(), sleep(purgeSettles)]);
-  await deleteListed();
+  // What is there at the start is older than the purge, even if its date is a little ahead.
+  await Promise.all([deleteListed(null), sleep(purgeSettles)]);
+  await deleteListed(begun.until);
   const [deleted, pending] = [counted("saved"), counted("pending")];
   if (pending > 0) line.show("ended", `${deleted} deleted, and ${pending} pending. ${pendingNote}`);
   else line.show("deleted", goneNote(deleted));

@@ -8,16 +8,14 @@ import { drawMutes, followedLists, loadMuted, ownMutes } from "./mute.js";
 import { fingerprint, nameLabel } from "./names.js";
 
 export function startMuteLists() {
-  byId("publish-mutes").addEventListener("click", () => {
-    const identity = chosenIdentity();
-    confirmFirst({
-      question: "Publish whom you have muted?",
-      about: `Anyone can then read these ${count(ownMutes().length, "key")}. Later mutes stay private until you publish again.`,
-      verb: "Publish",
-      identity,
-    }, () => publish("PUT", identity));
-  });
-  byId("withdraw-mutes").addEventListener("click", () => publish("DELETE", chosenIdentity()));
+  byId("publish-mutes").addEventListener("click", () => askToPublish(chosenIdentity(), ownMutes()));
+  byId("withdraw-mutes").addEventListener("click", () => changeList(chosenIdentity(), null));
+}
+
+/** @param {import("./identity.js").Identity} identity @param {string[]} keys */
+function askToPublish(identity, keys, question = "Publish whom you have muted?") {
+  const about = `Anyone can then read these ${count(keys.length, "key")}. Later mutes stay private until you publish again.`;
+  confirmFirst({ question, about, verb: "Publish", identity }, () => changeList(identity, keys));
 }
 
 /** Fills the part of the profile dialog that is about mutes. */
@@ -51,12 +49,22 @@ async function follow(publisher, method) {
   await listMutes();
 }
 
-/** @param {"PUT" | "DELETE"} method @param {import("./identity.js").Identity} identity */
-async function publish(method, identity) {
+/**
+ * Publishes no key but those that the member has agreed to. With null it withdraws the list.
+ * @param {import("./identity.js").Identity} identity @param {string[] | null} agreed
+ */
+async function changeList(identity, agreed) {
   const line = addActivity("Your public list of mutes");
   line.show("pending", "Sending…");
   try {
-    const { state, listed } = await call(method, "/v1/published-mutes", { query: { as: keyOrName(identity) } });
+    const body = { as: keyOrName(identity), public: agreed !== null };
+    const { id, muted = [] } = await call("POST", "/v1/mute-list-changes", { body });
+    if (muted.some((key) => !agreed.includes(key))) {
+      await listMutes();
+      line.dismiss();
+      return askToPublish(identity, muted, "You have muted more meanwhile. Publish those too?");
+    }
+    const { state, listed } = await call("POST", `/v1/mute-list-changes/${id}`);
     const outcome = listed > 0 ? `It has ${count(listed, "key")}.` : "You have none now.";
     line.show(state, state === "pending" ? `${outcome} ${pendingNote}` : outcome);
   } catch (error) {

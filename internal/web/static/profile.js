@@ -114,7 +114,7 @@ async function read(signal) {
     await Promise.all([loadIdentities(), loadPending()]);
     if (signal.aborted) return {};
     identity = drawIdentity();
-    const waiting = pendingProfiles(identity.key).at(-1);
+    const waiting = pendingProfiles(identity.key).findLast(goesOn);
     if (waiting) answer.results = [waiting.profile];
     else if (identity.key) answer = await fetchProfile(identity.key, signal);
   } catch {
@@ -137,6 +137,9 @@ function fillForm({ identity, loaded, hasFailed }, signal) {
 }
 
 const pendingProfiles = (key) => pendingWrites("profile").filter((write) => write.key === key);
+
+/** A held edit may never be made, and the peer builds no other on it. */
+const goesOn = (write) => !write.held;
 
 function drawIdentity() {
   const identity = identityNamed(chosenName());
@@ -196,14 +199,16 @@ export function trackProfile(line, identity, change, { key, version, state }) {
   line.show(state, state === "pending" ? pendingNote : savedNote);
   line.whilePending(async () => {
     await loadPending();
-    if (state === "pending" && pendingProfiles(key).length > 0) return "pending";
+    if (state === "pending" && pendingProfiles(key).some(goesOn)) return "pending";
     const { results: [profile], partial } = await fetchProfile(key);
     if (state === "saved") return;
+    const isMade = !partial && (change.remove ? !profile : isIn(profile));
+    if (!isMade && pendingProfiles(key).length > 0) return "pending"; // it may be the held one
     if (partial) {
       line.show("pending", "It has left the outbox. Too few peers answer to tell whether it was saved.");
       return "pending";
     }
-    if (change.remove ? !profile : isIn(profile)) line.show("saved", savedNote);
+    if (isMade) line.show("saved", savedNote);
     else line.show("ended", "Your profile does not have this change. It was cancelled, or a later one took its place.", change.remove ? null : editButton(line, { ...identity, key }, change));
   });
 }

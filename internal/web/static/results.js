@@ -90,7 +90,8 @@ export class Results {
 
   async more() {
     if (list.ariaBusy === "true") return;
-    if (!this.#answer?.next) return this.refresh();
+    const isEmptied = this.#isFromBefore && this.#failure;
+    if (!this.#answer?.next || isEmptied) return this.refresh();
     const last = list.lastElementChild;
     this.#stale ||= Boolean(this.#loading);
     list.ariaBusy = true;
@@ -128,8 +129,10 @@ export class Results {
 
   /** Nobody watched the list while the member was away, so what no answer confirms may be long gone. */
   #forgetUnconfirmed(found) {
+    if (!this.#isFromBefore) return;
     const ids = new Set(found.map(idOf));
-    if (this.#isFromBefore) this.#results = this.#results.filter((result) => ids.has(idOf(result)));
+    this.#gaps ||= this.#results.some((result) => !ids.has(idOf(result)));
+    this.#results = this.#results.filter((result) => ids.has(idOf(result)));
   }
 
   /** Says whether pages from the top go as far as the list does. */

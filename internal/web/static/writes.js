@@ -20,18 +20,35 @@ export async function sendProfile(identity, profile) {
   return call("PATCH", "/v1/profile", { body: { ...profile, as: keyOrName(identity) } });
 }
 
-/** Lists the posts of a key of one's own, pending ones too. The peer cannot purge them, since it cannot sign. */
-export async function postsOfOwnKey(key, until) {
+/**
+ * Lists the posts of a key of one's own, pending ones too. The peer cannot purge them, since it cannot sign.
+ * A null until spares none. A pending one that has been begun on is listed whatever its date.
+ */
+export async function postsOfOwnKey(key, until, begun) {
   await loadPending();
-  const isCovered = (write) => write.key === key && Date.parse(write.time) <= Date.parse(until);
+  const isCovered = (write) => !until || Date.parse(write.time) <= Date.parse(until) || begun.has(postOf(write));
   // A delete without a text or labels has not met its post, which the purge stops.
   const unsaved = [...pendingWrites("post"), ...pendingWrites("delete").filter(({ text, labels }) => text || labels)];
-  const ids = new Set(unsaved.filter(isCovered).map(postOf));
-  for (let cursor = ""; cursor !== null; ) {
-    const { results, partial, next } = await call("GET", "/v1/search", { query: { q: `from:${key} until:${until}`, limit: 100, unmuted: true, ...(cursor && { cursor }) } });
-    if (partial) throw new APIError({ code: "unavailable", message: "could not list all of your posts; try again" });
-    for (const { id } of results) ids.add(id);
-    cursor = next;
+  const saved = await allMatches(until ? `from:${key} until:${until}` : `from:${key}`);
+  return new Set([...unsaved.filter((write) => write.key === key && isCovered(write)), ...saved].map(postOf));
+}
+
+const maxLimit = 100;
+
+/** Asks for less after a partial page, as api.AllMatches does, so that it gets on over a poor link. */
+async function allMatches(q) {
+  const posts = [];
+  for (const query = { q, limit: maxLimit, unmuted: true }; query.cursor !== null; ) {
+    const { results, partial, next } = await call("GET", "/v1/search", { query });
+    if (!partial || (results.length === 0 && next && next !== query.cursor)) {
+      posts.push(...results);
+      [query.cursor, query.limit] = [next, Math.min(query.limit + 1, maxLimit)];
+    } else if (query.limit > 1) {
+      query.limit = Math.max(Math.floor(query.limit / 4), 1);
+      query.patient ||= query.limit === 1;
+    } else {
+      throw new APIError({ code: "unavailable", message: "could not list all of your posts; try again" });
+    }
   }
-  return ids;
+  return posts;
 }
