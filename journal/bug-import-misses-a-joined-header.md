@@ -13,7 +13,7 @@ Fixed. **Found by** an independent, model-run test of the clients and imports.
 **Tables without a time.** A later independent, model-run test of the clients joined two of those. The second header was published as a post, and so was a private row, since a header had to name a time.
 Such a row cannot be told from the post "post" with the audience "public", so it ends the read with a message, unless it repeats the header. My first rule took any cell for the name of a text, which would have refused every table whose `type` is "post".
 It now takes a known name in the text's own column. That still missed a header such as `caption,private`, as a model's reading of this journal pointed out.
-Only a header that says who could read a post can leak one. So a row without a time also ends the read if it has the name of such a column, where that can hardly be a value. Under a column that the member has named in `--ignore-field`, `private` still passes for one.
+Only a header that says who could read a post can leak one. So a row without a time also ends the read if it has the name of such a column, where that can hardly be a value. Under a column that the member has named in `--ignore-field`, `private` passes for one, and stopping there would refuse the tables that the flag is for. So such a cell is remembered, and the read ends at a later row that it would make private.
 A test of this fix showed that it took one-word posts in a table of one column for headers, and that `media1` passed for a time. Both are mended.
 
-**Tests.** `TestAHeaderWithoutATimeIsNeverReadAsARow`, `TestJoinedTablesKeepTheirOwnHeaders` and `TestTablesThatWereJoinedWithinALineEndTheRead`.
+**Tests.** `TestAHeaderThatPassesForARowPublishesNoPrivateOne`, `TestAHeaderWithoutATimeIsNeverReadAsARow`, `TestJoinedTablesKeepTheirOwnHeaders` and `TestTablesThatWereJoinedWithinALineEndTheRead`.

@@ -33,6 +33,21 @@ func (m meaning) tellsAudience() bool {
 	return slices.Contains([]meaning{namesLevel, marksPublic, marksListed, marksHidden, datesHiding}, m)
 }
 
+// hides reports whether a field of this meaning says that its post was not public.
+func (m meaning) hides(c cell) bool {
+	switch value := plainName(c.value); {
+	case c.isBlank():
+		return m == marksPublic
+	case m == namesLevel:
+		return slices.Contains(privateWords, value)
+	case m == marksPublic, m == marksListed:
+		return isNo(value)
+	case m == marksHidden:
+		return isYes(value)
+	}
+	return m == datesHiding
+}
+
 var understoodNames = map[meaning]string{
 	namesLevel:  `visibility|privacy|audience|scope|visibleto|access`,
 	marksPublic: `public`,
@@ -82,8 +97,13 @@ var (
 		"draft", "deleted", "hidden", "secret",
 	}
 	// tellingValue gives away a field whose name does not.
-	tellingValue = regexp.MustCompile(`^(priv[aé].{0,3}|(not|non|un)publi.*|confidential|restricted|internal|pending|scheduled|archived|trash|self|x|on|ja|oui|s[ií]|sim|wahr|vrai|[✓✔☑✅🔒].?|非公開|私密)$`)
+	tellingValue = regexp.MustCompile(`^(priv[aé].{0,3}|(not|non|un)publi.*|confidential|restricted|internal|pending|` +
+		`scheduled|archived|trash|self|非公開|私密|` + otherYeses + `)$`)
+	otherYes = regexp.MustCompile(`^(` + otherYeses + `)$`)
 )
+
+// otherYeses may set a flag, but are too odd to go by.
+const otherYeses = `x|on|ja|oui|s[ií]|sim|wahr|vrai|[✓✔☑✅🔒].?`
 
 func isYes(value string) bool { return slices.Contains(yesWords, strings.ToLower(value)) }
 func isNo(value string) bool  { return slices.Contains(noWords, strings.ToLower(value)) }
@@ -200,18 +220,17 @@ func (h *hearing) hear(c cell, parent string, excused bool) {
 	value := plainName(c.value)
 	yes, no := slices.Contains(yesWords, value), slices.Contains(noWords, value)
 	switch {
-	case c.isBlank():
-		h.private = h.private || m == marksPublic
-	case m == namesLevel:
-		h.decide(c, slices.Contains(publicWords, value), slices.Contains(privateWords, value))
-	case m == marksPublic:
-		h.decide(c, yes, no)
-	case m == marksListed:
-		h.decide(c, yes || !no && isTime(c.value), no) // "published" may be either
-	case m == marksHidden:
-		h.decide(c, no, yes)
-	case m == datesHiding:
+	case m.hides(c):
 		h.private = true
+	case c.isBlank():
+	case m == namesLevel:
+		h.expectPublic(c, slices.Contains(publicWords, value))
+	case m == marksPublic:
+		h.expectPublic(c, yes)
+	case m == marksListed:
+		h.expectPublic(c, yes || isTime(c.value)) // "published" may be either
+	case m == marksHidden:
+		h.expectPublic(c, no)
 	case m == nostrKind && strings.Trim(value, "0123456789") == "":
 		h.private = h.private || value != "1"
 	case m == account && c.nested:
@@ -236,9 +255,8 @@ func isHeadcount(c cell) bool {
 	return err == nil && people != 1 && (strings.HasSuffix(name, "followers") || strings.HasSuffix(name, "friends")) // 1 may mean yes
 }
 
-func (h *hearing) decide(c cell, public, private bool) {
-	h.private = h.private || private
-	if !public && !private {
+func (h *hearing) expectPublic(c cell, public bool) {
+	if !public {
 		h.unclear = fmt.Errorf("cannot tell from %s %.40q whether the post was public", c.name, c.value)
 	}
 }

@@ -74,6 +74,24 @@ func TestARowWithAnOddTimeIsNoHeader(t *testing.T) {
 	}
 }
 
+func TestAHeaderThatPassesForARowPublishesNoPrivateOne(t *testing.T) {
+	options := Options{Undated: time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC), Ignore: []string{"status"}}
+	read := func(rest string) string {
+		return strings.Join(summarise(writeFile(t, "joined.csv", "text,status\nfirst,fine\n"+rest), options), "\n")
+	}
+	for _, rest := range []string{
+		"caption,private\nmine,TRUE\n", "caption,hidden\nopen,\nmine,x\n", "caption,public\nopen,1\nmine,\n",
+		"caption,published\nmine,no\n",
+	} {
+		if got := read(rest); strings.Contains(got, "Z mine") || !strings.Contains(got, errJoinedUndated.Error()) {
+			t.Errorf("%q gives %q", rest, got)
+		}
+	}
+	if got := read("second,private\nmine,fine\n"); !strings.Contains(got, "Z mine") {
+		t.Errorf("a value was taken for a name: %q", got)
+	}
+}
+
 func TestAnAudienceInARowWithoutATimeIsNoHeader(t *testing.T) {
 	options := Options{Undated: time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC), Ignore: []string{"status"}}
 	got := summarise(writeFile(t, "a.csv", "text,visibility,status\nsecret,private,\nopen,public,published\n"), options)

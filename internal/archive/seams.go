@@ -78,6 +78,42 @@ func (h header) misplacesAudience(row []string) bool {
 	return false
 }
 
+// possibleNames are the cells that passed for values, but may have named their column in the header of another file.
+// Each leads to its first line.
+type possibleNames map[possibleName]int
+
+type possibleName struct {
+	column  int
+	meaning meaning
+}
+
+// note takes in a row that is read as a post.
+func (p possibleNames) note(h header, row []string, line int) {
+	if slices.ContainsFunc(row, timeTrait.in) {
+		return
+	}
+	for at, value := range row[:min(len(row), len(h.names))] {
+		name := possibleName{at, understoodAs(value)}
+		if name.meaning.tellsAudience() && !slices.Contains(h.columns[textField], at) && p[name] == 0 {
+			p[name] = line
+		}
+	}
+}
+
+// hiding returns the first line by whose names a row would not be public, or 0.
+func (p possibleNames) hiding(row []string) (first int) {
+	for name, line := range p {
+		if name.column >= len(row) || first > 0 && line > first {
+			continue
+		}
+		c := cell{value: row[name.column]}
+		if name.meaning.hides(c) || name.meaning == marksHidden && otherYes.MatchString(plainName(c.value)) {
+			first = line
+		}
+	}
+	return first
+}
+
 // swallowsRow reports whether a row's quoted field holds the end of one row and the start of another. Files
 // that quote nothing give such a field when one text starts with a quote and a later one ends with one.
 func (h header) swallowsRow(row []string, at int) bool {

@@ -91,7 +91,7 @@ func (r *reader) readTable(f *textFile) error {
 		}
 	}
 	lines := &lineFeeder{content: content}
-	rows := newTableReader(lines, h.separator)
+	rows, doubtful := newTableReader(lines, h.separator), possibleNames{}
 	for line := h.line; ; {
 		f.startRecord()
 		row, err := rows.Read()
@@ -117,9 +117,14 @@ func (r *reader) readTable(f *textFile) error {
 				return f.failAt(line, err)
 			} else if isHeader { // files were joined
 				h.names, h.columns = slices.Clone(row[:filledWidth(row)]), again
+				clear(doubtful)
 				continue
 			}
 			d = r.fromLine(h, row)
+			if seam := doubtful.hiding(row); seam > 0 && d.leftOut == "" {
+				return f.failAt(seam, errJoinedUndated)
+			}
+			doubtful.note(h, row, line)
 		}
 		if (err != nil || filledWidth(row) > len(h.names)) && endsInHeader(lines.last, h.separator) {
 			return f.failAt(line, errJoinedInLine)
