@@ -6,4 +6,11 @@
 
 **Cause.** `composeCutoff` and `submitCutoff` have a fixed 2 s.
 
-**Fix.** None yet, and no test shows it.
+**Fix.** A survey that has begun runs to its end, and the cutoff gets the same time for round trips as a patient read.
+
+**Faults of the first version.** On a thin link 7 seeds of 20 still failed. In one the purge did not begin; the cutoffs are now read again after the posts, with which they shared the link.
+In the others the purge's own deletes filled the link, and its second listing gave up after four tries. It now tries as long as an export does, and anew while the outbox shrinks. So does the page's.
+
+**Cost.** If an outage begins in the middle of such a purge, its error comes after 30 tries, not four.
+
+**Test.** `TestAnAppsPurgeEndsOnAPoorLink`.

@@ -170,7 +170,7 @@ var errPurgeUnheard = api.Errorf(api.ErrUnavailable,
 	"too few replicas answer to begin deleting the key's posts; try again")
 
 func (a *Account) composeCutoff(ctx context.Context, app posting.Signer, request api.Purge) (*posting.Record, error) {
-	seen := a.surveyWithin(ctx, app.Key(), purgePatience)
+	seen := a.surveyFor(ctx, app.Key(), purgePatience/2)
 	if seen == nil {
 		return nil, cmp.Or(ctx.Err(), errPurgeUnheard)
 	}
@@ -179,7 +179,7 @@ func (a *Account) composeCutoff(ctx context.Context, app posting.Signer, request
 
 // submitCutoff begins an app's purge. The rest needs the app, so there is no use in keeping it pending.
 func (a *Account) submitCutoff(ctx context.Context, cutoff *posting.Record) (api.Outcome, error) {
-	within, cancel := context.WithTimeout(ctx, purgePatience)
+	within, cancel := context.WithTimeout(ctx, purgePatience+a.reader.LinkGrace())
 	defer cancel()
 	if a.publisher.SaveCutoff(within, cutoff) != nil {
 		return api.Outcome{}, cmp.Or(ctx.Err(), errPurgeUnheard)

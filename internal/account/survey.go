@@ -20,7 +20,10 @@ func (a *Account) survey(ctx context.Context, author posting.Key) *survey {
 	var listing sync.WaitGroup
 	listing.Go(func() { posts, _, listed = a.reader.PostsBy(ctx, author, shard.Top()) })
 	recalls, whole := a.reader.RecallsBy(ctx, author)
-	if listing.Wait(); !listed || !whole || !a.clock.Confirmed() {
+	if listing.Wait(); listed && !whole { // the posts may have filled the link
+		recalls, whole = a.reader.RecallsBy(ctx, author)
+	}
+	if !listed || !whole || !a.clock.Confirmed() {
 		return nil
 	}
 	s := &survey{now: posting.OrderAt(a.publisher.Stamp())}
@@ -33,10 +36,18 @@ func (a *Account) survey(ctx context.Context, author posting.Key) *survey {
 	return s
 }
 
-func (a *Account) surveyWithin(ctx context.Context, author posting.Key, patience time.Duration) (s *survey) {
+// surveyWithin is for a purge that goes on without its caller.
+func (a *Account) surveyWithin(ctx context.Context, author posting.Key, patience time.Duration) *survey {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for pause := time.Duration(0); s == nil && async.Sleep(ctx, pause); pause = 2*pause + surveyPause {
+	return a.surveyFor(ctx, author, patience)
+}
+
+// surveyFor begins tries for some time. Each takes as long as the link needs.
+func (a *Account) surveyFor(ctx context.Context, author posting.Key, d time.Duration) (s *survey) {
+	trying, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	for pause := time.Duration(0); s == nil && async.Sleep(trying, pause); pause = 2*pause + surveyPause {
 		s = a.survey(ctx, author)
 	}
 	return s

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -141,12 +140,17 @@ func (s *signing) postsUntil(ctx context.Context, until time.Time, begun map[str
 		query += " until:" + until.UTC().Format(time.RFC3339Nano)
 	}
 	unlisted := Errorf(ErrUnavailable, "could not list all of the key's posts; try again")
-	posts, err := AllMatches(ctx, s.Search, query, math.MaxInt, unlisted)
-	if err != nil {
-		return nil, err
-	}
-	for _, post := range posts {
-		ids = append(ids, post.ID)
+	for page, err := range wholePages(ctx, s.Search, Request{Query: query, Unmuted: true}, exportPatience, unlisted) {
+		if err != nil {
+			// Its own deletes can fill a thin link. While they get on, that is no outage.
+			if left, failed := s.Pending(ctx); failed == nil && len(left) < len(pending) {
+				return s.postsUntil(ctx, until, begun)
+			}
+			return nil, err
+		}
+		for _, post := range page {
+			ids = append(ids, post.ID)
+		}
 	}
 	for _, write := range pending {
 		// A delete that has not met its post is not waited for: the cutoff stops that.

@@ -68,8 +68,18 @@ func (r *Reader) readAuthor(ctx context.Context, author posting.Key, q *quest, p
 		cancel()
 		f := findingOf(s.pool, covered, *q)
 		f.shards = []api.ShardAnswer{shardAnswer(home, covered)}
-		if step = step.after(f, time.Since(began), r.linkGrace()); step.size() >= q.want || ctx.Err() != nil {
+		step = step.after(f, time.Since(began), r.LinkGrace())
+		if step.size() >= q.want || ctx.Err() != nil || !r.mayBeTooLong(ctx, home.Shard, covered) {
 			return s.pool, f
 		}
 	}
+}
+
+// mayBeTooLong tells a page that did not fit the link from a shard without a quorum, which fails an empty page too.
+func (r *Reader) mayBeTooLong(ctx context.Context, home shard.Shard, failed coverage) bool {
+	if failed.responded || !failed.listed {
+		return failed.responded
+	}
+	_, sure := r.Find(ctx, home, posting.FirstAt(1))
+	return sure
 }

@@ -132,7 +132,7 @@ func (l *lookout) sitAt(ctx context.Context, holders lease.Set, tried []peerid.I
 // ask takes silence for a refusal.
 func (s *seat) ask(ctx context.Context, request wire.Watch) wire.WatchState {
 	s.pay(ctx, watchBytes)
-	ctx, cancel := context.WithTimeout(ctx, Deadline+s.linkGrace())
+	ctx, cancel := context.WithTimeout(ctx, Deadline+s.LinkGrace())
 	defer cancel()
 	s.mu.Lock()
 	request.Heard = s.news

@@ -77,7 +77,7 @@ func (r *Reader) inTurn(ctx context.Context, p plan, q quest, bill readBill) (fi
 	defer cancel()
 	began := time.Now()
 	f := p.run(within, q)
-	*q.stride = q.stride.after(f, time.Since(began), r.linkGrace())
+	*q.stride = q.stride.after(f, time.Since(began), r.LinkGrace())
 	made := max(int(reads.Load()), 1)
 	return f, readBill{expected: made, owed: max(made-bill.expected, 0)}
 }

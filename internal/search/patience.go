@@ -36,8 +36,8 @@ func (s stride) after(f finding, took, linkGrace time.Duration) stride {
 	return stride{api.MaxLimit - size}
 }
 
-// linkGrace gives a read of a home and a child as many round trips on a slow link as on a quick one.
-func (r *Reader) linkGrace() time.Duration {
+// LinkGrace gives a read of a home and a child as many round trips on a slow link as on a quick one.
+func (r *Reader) LinkGrace() time.Duration {
 	return 2 * max(0, stuckTrips*r.Endpoint.TypicalRTT()-stuckAfter)
 }
 
@@ -45,7 +45,7 @@ type graceKey struct{}
 
 // patiently is inTime for such a read.
 func (r *Reader) patiently(ctx context.Context, s stride) (context.Context, context.CancelFunc) {
-	grace := r.linkGrace() + s.grace()
+	grace := r.LinkGrace() + s.grace()
 	return r.inTime(context.WithValue(ctx, graceKey{}, grace), Deadline+grace)
 }
 

@@ -1,8 +1,9 @@
 // Makes each kind of write as an identity, whether the peer holds its secret or the page does.
 import { APIError, call } from "./api.js";
+import { sleep } from "./dom.js";
 import { keyOrName } from "./identity.js";
 import { writeWithKey } from "./ownkey.js";
-import { loadPending, pendingWrites, postOf } from "./outbox.js";
+import { allPending, loadPending, pendingWrites, postOf } from "./outbox.js";
 
 export async function sendPost(identity, post) {
   if (identity.isOwn) return (await writeWithKey(identity.key, { post })).post;
@@ -33,22 +34,25 @@ export async function postsOfOwnKey(key, until, begun) {
   return new Set([...unsaved.filter((write) => write.key === key && isCovered(write)), ...saved].map(postOf));
 }
 
-const maxLimit = 100;
+const [maxLimit, maxFailures] = [100, 30];
 
-/** Asks for less after a partial page, as api.AllMatches does, so that it gets on over a poor link. */
+/** Asks for less after a partial page, as Go's wholePages does, so that it gets on over a poor link. */
 async function allMatches(q) {
-  const posts = [];
-  for (const query = { q, limit: maxLimit, unmuted: true }; query.cursor !== null; ) {
+  const [posts, query] = [[], { q, limit: maxLimit, unmuted: true }];
+  for (let failures = 0, waiting = allPending().length; query.cursor !== null; ) {
+    const pause = sleep(1000);
     const { results, partial, next } = await call("GET", "/v1/search", { query });
     if (!partial || (results.length === 0 && next && next !== query.cursor)) {
       posts.push(...results);
-      [query.cursor, query.limit] = [next, Math.min(query.limit + 1, maxLimit)];
-    } else if (query.limit > 1) {
-      query.limit = Math.max(Math.floor(query.limit / 4), 1);
-      query.patient ||= query.limit === 1;
-    } else {
-      throw new APIError({ code: "unavailable", message: "could not list all of your posts; try again" });
+      [failures, query.cursor, query.limit] = [0, next, Math.min(query.limit + 1, maxLimit)];
+      continue;
     }
+    query.limit = Math.max(Math.floor(query.limit / 4), 1);
+    query.patient ||= query.limit === 1;
+    await Promise.all([pause, loadPending()]);
+    // Its own deletes can fill a thin link. While they get on, that is no outage.
+    [failures, waiting] = [allPending().length < waiting ? 0 : failures + 1, allPending().length];
+    if (failures === maxFailures) throw new APIError({ code: "unavailable", message: "could not list all of your posts; try again" });
   }
   return posts;
 }
