@@ -30,10 +30,7 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, first func(store.Writ
 	}
 	var logged *batch
 	var stamp uint32
-	var displaced []*duty
-	var owesCard bool
-	var fresh []*shard.Entry
-	keys, upkeep := make(map[uint64]shard.Key, len(entries)), r.isUpkeep(entries)
+	m, upkeep := merged{bulk: bulk, keys: make(map[uint64]shard.Key, len(entries))}, r.isUpkeep(entries)
 	err := r.Store.Update(func(w store.Writer) (err error) {
 		if upkeep {
 			w.MarkUpkeep()
@@ -42,59 +39,75 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, first func(store.Writ
 			return err
 		}
 		for left := slices.Clip(entries); len(left) > 0; left = left[1:] {
-			e := &left[0]
-			key, value := e.Encode()
-			wins, rival, err := against(w.Get(store.Postings, key[:]), e)
-			if err == nil && rival != nil {
-				var owed *duty
-				if owed, err = r.noteDisplaced(w, e, rival, wins); owed != nil {
-					displaced = append(displaced, owed)
-				}
-			}
-			if err == nil && wins && !bulk {
-				var owed bool
-				owed, err = r.oweCard(w, e)
-				owesCard = owesCard || owed
-			}
-			if err == nil && wins {
-				keys[shard.Tag(key, value.Sum())], fresh = key, append(fresh, e)
-				err = cmp.Or(w.Put(store.Postings, key[:], value), sieve.Forget(w, key))
-			}
-			if err != nil {
+			if err := r.merge(w, &left[0], &m); err != nil {
 				return err
 			}
-			if tombstone, due := recalled(w, e); due {
+			if tombstone, due := recalled(w, &left[0]); due {
 				left = append(left, tombstone)
 			}
 		}
-		if len(keys) > 0 {
-			logged = r.changes.begin(keys, bulk)
+		if len(m.keys) > 0 {
+			logged = r.changes.begin(m.keys, bulk)
 			stamp, err = r.stamps.add(w, stampGap)
 		}
 		return err
 	})
-	for _, key := range keys {
+	for _, key := range m.keys {
 		r.index.Touch(key)
 	}
 	if logged != nil {
 		r.changes.finish(logged, err == nil)
 	}
-	if len(keys) > 0 && (err != nil || !upkeep) {
+	if len(m.keys) > 0 && (err != nil || !upkeep) {
 		r.diskFull.Store(errors.Is(err, store.ErrFull))
 	}
 	if err != nil {
 		return err
 	}
 	r.stamps.confirm(stamp)
-	r.beginDuties(displaced)
-	if owesCard {
+	r.beginDuties(m.displaced)
+	if m.owesCard {
 		r.Courier.Wake()
 	}
-	for _, e := range fresh {
+	for _, e := range m.fresh {
 		r.noteKept(e, bulk)
 		r.tipWatchers(e)
 	}
 	return nil
+}
+
+// merged is what one update has made of its entries.
+type merged struct {
+	bulk bool
+	// fresh are those that it has stored, and keys has their keys by tag.
+	fresh     []*shard.Entry
+	keys      map[uint64]shard.Key
+	displaced []*duty
+	owesCard  bool
+}
+
+// merge stores an entry, unless the store has it or a later version.
+func (r *Replica) merge(w store.Writer, e *shard.Entry, m *merged) error {
+	key, value := e.Encode()
+	wins, rival, err := against(w.Get(store.Postings, key[:]), e)
+	if err == nil && rival != nil {
+		var owed *duty
+		if owed, err = r.noteDisplaced(w, e, rival, wins); owed != nil {
+			m.displaced = append(m.displaced, owed)
+		}
+	}
+	if err != nil || !wins {
+		return err
+	}
+	if !m.bulk {
+		owed, err := r.oweCard(w, e)
+		if err != nil {
+			return err
+		}
+		m.owesCard = m.owesCard || owed
+	}
+	m.keys[shard.Tag(key, value.Sum())], m.fresh = key, append(m.fresh, e)
+	return cmp.Or(w.Put(store.Postings, key[:], value), sieve.Forget(w, key))
 }
 
 // against compares an entry with the stored value under its key. rival is a different version stored there.

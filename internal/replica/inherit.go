@@ -85,7 +85,7 @@ func (r *Replica) inherit(fetched *wire.Fetched) error {
 	return err
 }
 
-// inheritFromFellows comes before a writer's tombstone is kept without its post. Nothing would copy the duty afterwards.
+// inheritFromFellows comes before a writer's tombstone is kept without its post. Nothing would copy the duty later.
 func (r *Replica) inheritFromFellows(ctx context.Context, e *shard.Entry) {
 	if e.Record.Kind != posting.Tombstone || e.Shard.Content() != shard.Posts || r.holds(e.Key()) {
 		return

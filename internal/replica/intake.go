@@ -16,7 +16,7 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// linkLasts is how long a confirmation counts. A parent may lose its hand-over, and rechecks rely on the child to notice.
+// linkLasts is how long a confirmation counts. A parent may lose its hand-over, and rechecks need the child to notice.
 const linkLasts = 10 * time.Minute
 
 var errUnconfirmed = errors.New("no quorum of the parent shard has that hand-over")

@@ -67,7 +67,7 @@ func (p *leftoverPass) step() (more bool) {
 	return more
 }
 
-// read returns the next leftovers that are ours to see to. Of a shard that holds no profiles or recalls it reads one entry.
+// read returns the next leftovers that are ours to see to. Of a shard with no profiles or recalls it reads one entry.
 func (p *leftoverPass) read() (leftovers []shard.Entry, more bool) {
 	_ = p.Store.View(func(tx store.Reader) error { // a failed store ends the pass
 		for range leftoverStep {

@@ -47,7 +47,8 @@ func recordIn(tx store.Reader, s shard.Shard, id posting.ID) *posting.Record {
 func (r *Replica) seekRecalled(recall *posting.Record) (asked bool) {
 	home := shard.Author(recall.Author, shard.Posts)
 	if post, _ := r.gate.authorsVersion(r.ctx, recall, shard.Posts); deletes(recall, post) {
-		_ = r.keep([]shard.Entry{{Shard: home, Record: recall}, {Shard: home, Record: post}}, false) // or else the next pass does
+		both := []shard.Entry{{Shard: home, Record: recall}, {Shard: home, Record: post}}
+		_ = r.keep(both, false) // or else the next pass does
 	}
 	return len(r.handoversAt(home, recall.ID.Order())) > 0
 }

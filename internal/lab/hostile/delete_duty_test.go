@@ -106,7 +106,8 @@ func TestTheDutyOfADeleteMovesWithItsTombstone(t *testing.T) {
 		for !w.liesApart(child, child.Child(h, order)) {
 			h.Range = shard.RangeAt(order, h.Range.Depth+1)
 		}
-		text := w.stubbornWord(slices.Concat(w.replicas(w.writersShard()), w.replicas(child), w.replicas(child.Child(h, order))))
+		grandchild := child.Child(h, order)
+		text := w.stubbornWord(slices.Concat(w.replicas(w.writersShard()), w.replicas(child), w.replicas(grandchild)))
 		post, holders := must(w.writersKey().Post(date, text)), w.from(child.Position())
 		w.plantOnHolders(shard.Entry{Shard: shard.Word(text).Shard, Record: post}, shard.Entry{Shard: child, Handover: h})
 		w.plant(holders[:6], shard.Entry{Shard: child, Record: must(w.writersKey().Tombstone(post.ID))})
