@@ -97,6 +97,7 @@ const (
 	Refused   = api.Refused
 	Deleted   = api.Deleted
 	Cancelled = api.Cancelled
+	Recalled  = api.Recalled
 )
 
 // The kinds of pending write, and what one may be waiting for.

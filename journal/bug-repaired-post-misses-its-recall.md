@@ -11,6 +11,6 @@ A post in a child is on other peers than its recall. So the first replica's slow
 
 **Cost.** One read of the store for each post at its author's shard. A recall in a range that is handed over costs a search in each pass, of which a peer makes one in 20 s at most.
 
-A delete that waits for its post can be cancelled, offline too, and leaves its recall. The holders see the same whether it was cancelled or its device is away. So such a recall now also deletes a post that had passed it, as it already stopped one that came later.
+A delete that waits for its post can be cancelled, offline too, and leaves its recall. The holders see the same whether it was cancelled or its device is away. So such a recall now also deletes a post that had passed it, as it already stopped one that came later. [A later fix](bug-cancelled-delete-is-made.md) made `cancelled` true again.
 
 **Tests.** `TestAPostAndItsRecallThatMeetByRepairEndInADelete` and `TestARecallFindsItsPostWhereTheAuthorsShardHasSplit` fail without the fix.

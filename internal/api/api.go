@@ -54,7 +54,7 @@ type Peer interface {
 	// Pending lists the writes that are not yet saved, oldest first. None of them will be refused.
 	Pending(ctx context.Context) ([]PendingWrite, error)
 	// Cancel gives up a pending write, and returns Cancelled. A post that has partly gone out is deleted
-	// instead, and Pending means that its delete is.
+	// instead, and Pending means that its delete is. A delete that waits for its post ends as Recalled.
 	Cancel(ctx context.Context, id string) (State, error)
 	// Confirm lets a pending write go on that is Held, and returns Saved, or Pending after 2 s.
 	Confirm(ctx context.Context, id string) (State, error)
@@ -164,6 +164,8 @@ const (
 	Deleted State = "deleted"
 	// Cancelled is what Cancel returns. The receipt of a cancelled post says Deleted.
 	Cancelled State = "cancelled"
+	// Recalled is what it returns for a delete that the network has already, and makes if the post ever comes.
+	Recalled State = "recalled"
 )
 
 // Receipt tells where a post has been stored.

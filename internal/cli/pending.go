@@ -123,10 +123,14 @@ func cancelCommand() *cobra.Command {
 			return err
 		}
 		return s.show(map[string]api.State{"state": state}, func() {
-			if state == api.Pending {
+			switch state {
+			case api.Pending:
 				fmt.Fprintln(s.out, "pending delete of", text.Printable(args[0]))
 				fmt.Fprintln(s.notes, "The post had partly gone out, so it has to be deleted.", keepsTrying)
-			} else {
+			case api.Recalled:
+				fmt.Fprintln(s.out, "recalled", text.Printable(args[0]))
+				fmt.Fprintln(s.notes, "This peer has stopped waiting. If the post ever comes, the network still deletes it.")
+			default:
 				fmt.Fprintln(s.out, "cancelled", text.Printable(args[0]))
 			}
 		})

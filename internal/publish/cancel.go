@@ -34,9 +34,9 @@ func (p *Publisher) Cancel(ctx context.Context, id string) (api.State, error) {
 	case j.record.Kind == posting.Profile:
 		err = j.cancelProfile(ctx)
 	default:
-		err = j.cancelDelete()
+		state, err = j.cancelDelete()
 	}
-	if err == nil && state != api.Pending {
+	if err == nil && state != api.Pending && state != api.Recalled {
 		state = api.Cancelled
 	}
 	return state, err
@@ -146,8 +146,12 @@ func (j *job) cancelProfile(ctx context.Context) error {
 }
 
 // cancelDelete puts the post back in the outbox, if the delete took its place there.
-func (j *job) cancelDelete() error {
-	return j.leaveOutbox(func(w store.Writer, t task) error {
+func (j *job) cancelDelete() (api.State, error) {
+	state := api.Cancelled
+	err := j.leaveOutbox(func(w store.Writer, t task) error {
+		if t.Recalled {
+			state = api.Recalled
+		}
 		if !t.Unfinished {
 			return nil
 		}
@@ -162,4 +166,8 @@ func (j *job) cancelDelete() error {
 		}
 		return post.put(w, taskKey(j.record.ID, posting.SumOf(post.Record)))
 	})
+	if err != nil {
+		return "", err
+	}
+	return state, nil
 }

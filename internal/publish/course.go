@@ -151,7 +151,7 @@ func (c *course) plan(r report) {
 	case c.knowsTerms():
 		c.ahead = []step{committing, toTerms, toAuthor, toAll, finishing}
 	case !r.recalled:
-		// A delete whose post never comes must be possible to cancel, so a recall commits to nothing.
+		// A delete whose post never comes must be possible to give up, so a recall does not commit it.
 		c.ahead = []step{toRecalls}
 	default:
 		c.awaitPost()
@@ -180,7 +180,8 @@ func (c *course) fail(err error, now time.Time) {
 	default:
 		c.retry()
 	}
-	c.postUnknown = c.postUnknown || lacked(err)
+	// A shard in doubt may lack a saved post, and a recall would make its delete final.
+	c.postUnknown = c.postUnknown || unknown || lacked(err) && c.knowsTerms()
 }
 
 // retry ends an attempt with some steps.

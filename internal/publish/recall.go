@@ -1,9 +1,11 @@
 package publish
 
 import (
+	"errors"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
 )
 
 // A delete is saved only once it has reached its post's terms, since those alone decide what their readers see. Any device
@@ -17,8 +19,31 @@ const (
 	foundKept = 256
 )
 
+func (j *job) deliverRecall() error {
+	if err := j.noteRecalled(); err != nil {
+		return err
+	}
+	return j.deliverAll([]*delivery{{term: shard.From(j.subject.Author, shard.Recalls)}}, j.subject, j.ticket)
+}
+
+func (j *job) noteRecalled() (err error) {
+	if !j.Recalled {
+		j.Recalled = true
+		err = j.save()
+		j.Recalled = err == nil
+	}
+	return err
+}
+
+// noteWaitForPost follows an admission. A wait that has begun in a doubt goes on while the recall is sent.
+func (j *job) noteWaitForPost(r report) {
+	waits := r.recalled || errors.Is(r.err, errInDoubt) || lacked(r.err) && j.awaitsPost.Load()
+	j.awaitsPost.Store(waits && j.subject.Kind == posting.Tombstone && !j.knowsTerms())
+}
+
 // restUntilPost lies between two looks for a post, which may stay on another device for ever.
 func (j *job) restUntilPost() {
+	_ = j.noteRecalled() // an earlier release or another device may have sent it. The next rest tries again.
 	j.awaitsPost.Store(true)
 	j.repeated.Wait(j.ctx, min(j.Verifier.Now().Sub(time.UnixMicro(j.Accepted))/watchShare, longestWatch))
 }

@@ -61,6 +61,8 @@ type task struct {
 	Replaces posting.ID `cbor:"25,keyasint,omitzero"`
 	// Rank orders the profiles that are signed here, as their first versions did.
 	Rank uint64 `cbor:"30,keyasint,omitzero"`
+	// Recalled says that a tombstone may be among its author's recalls, from which nothing takes it back.
+	Recalled bool `cbor:"31,keyasint,omitzero"`
 }
 
 func (t *task) isDuty() bool { return t.Pause > 0 }

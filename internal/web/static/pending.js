@@ -126,6 +126,7 @@ const cancelNotes = {
 
 function tellOfCancel(write, state) {
   const line = lineFor(write);
+  if (state === "recalled") return line.show("cancelled", "This peer has stopped waiting. If the post ever comes, the network still deletes it.");
   if (state !== "pending") return line.show("cancelled", cancelNotes[write.kind]);
   line.show("pending", `It had partly gone out, so others may read it until its delete is saved. ${pendingNote}`);
   line.whilePending(async () => {
