@@ -20,6 +20,6 @@
 **Cost.** Such shards are flagged for the minutes that restoring takes, and its tours go over the whole store until then. Three hostile members of a table can keep a shard flagged.
 A gate of the last release lends nothing for an author whose shard is flagged in this way, so those posts wait until it is upgraded.
 
-**Left.** There is no flag before the first visits, with under three holders back, or at replicas whose tables lack those. A lost lane is flagged only while the holders of its home restore.
+**Left.** There is no flag before the first visits, with under three holders back, or at replicas whose tables lack those. A lost lane is flagged only while the holders of its home restore. [A later fix](bug-restoring-flag-has-holes.md) has the lone survivor and the lane.
 
-**Tests.** `TestAnswersAreFlaggedUntilTheirPostsAreRestored` and `TestRestoringGoesOnAfterADay` fail without the fix. `TestKnownBugWhatOneMemberRestoresIsLackingWithNoFlag` shows the lone survivor.
+**Tests.** `TestAnswersAreFlaggedUntilTheirPostsAreRestored` and `TestRestoringGoesOnAfterADay` fail without the fix.

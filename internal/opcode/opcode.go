@@ -51,6 +51,7 @@ const (
 	Attest   uint8 = 44
 	Notice   uint8 = 45
 	Cards    uint8 = 48
+	Alibi    uint8 = 53
 	Endorse  uint8 = 60
 	Sealed   uint8 = 61
 	Fold     uint8 = 62
@@ -102,6 +103,7 @@ var names = [256]string{
 	Attest:   "attest",
 	Notice:   "notice",
 	Cards:    "cards",
+	Alibi:    "alibi",
 	Endorse:  "endorse",
 	Sealed:   "sealed",
 	Fold:     "fold",

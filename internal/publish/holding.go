@@ -17,7 +17,7 @@ type holding struct {
 	key shard.Key
 	// homes are those of the entries. A tombstone or a rename does not name the terms that it clears.
 	homes []shard.Shard
-	// written is the order of the time at which a post was, if that was noted.
+	// written is the order of the time from which a post counts against purges, if its date will not do.
 	written uint64
 }
 
@@ -49,7 +49,24 @@ func (h holding) with(tx store.Reader, e *shard.Entry) holding {
 	if order := tx.Get(store.Meta, metakey.Backdated(e.Key())); len(order) == 8 {
 		h.written = max(h.written, binary.BigEndian.Uint64(order))
 	}
+	if e.IsAtAuthor() && e.Shard.IsHome() && e.Record.Kind == posting.Post {
+		h.written = max(h.written, afterCutoffsBeside(tx, e.Record))
+	}
 	return h
+}
+
+// afterCutoffsBeside returns the order of a time from which a post passes the cutoffs that lie with it in its author's
+// shard, or 0. Their purges have listed it, and have left it.
+func afterCutoffsBeside(tx store.Reader, post *posting.Record) (order uint64) {
+	recalls := shard.Author(post.Author, shard.Recalls).Home
+	first, last := shard.KeyAt(recalls, posting.ID{}), shard.KeyAt(recalls, shard.Top())
+	tx.Ascend(store.Postings, first[:], last[:], func(key, _ []byte) bool {
+		if _, id := shard.SplitKey(key); id.CutsOff(post.ID, 1) {
+			order = max(order, id.Number()+uint64(posting.ClockSlack.Microseconds()))
+		}
+		return true
+	})
+	return order
 }
 
 // recordIn returns nil if the entry has gone.

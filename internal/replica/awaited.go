@@ -1,14 +1,21 @@
 package replica
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -21,31 +28,67 @@ type awaited struct {
 
 // promise is what one member has yet to restore. It lapses only if the member stops visiting.
 type promise struct {
-	gaps  spans
-	heard time.Time
+	// Gaps are those that comparisons have found, and Homes those that it fills from other shards.
+	Gaps  spans `cbor:"1,keyasint,omitzero"`
+	Homes spans `cbor:"2,keyasint,omitzero"`
+	// BorneOut says that it speaks for a quorum.
+	BorneOut bool `cbor:"3,keyasint,omitzero"`
+	heard    time.Time
+	// visiting says that it was restoring at its last visit.
+	visiting bool
 }
 
 // hear takes in whether a visitor is restoring.
 func (a *awaited) hear(from peerid.ID, restoring bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if restoring {
-		a.by[from] = promise{a.by[from].gaps, time.Now()}
+	if p := a.by[from]; restoring {
+		p.visiting, p.heard = true, time.Now()
+		a.by[from] = p
+	} else if len(p.Homes) > 0 {
+		a.by[from] = promise{Homes: p.Homes, heard: p.heard}
 	} else {
 		delete(a.by, from)
 	}
 }
 
-// compared takes in where a span of a visitor's has more than ours.
-func (a *awaited) compared(from peerid.ID, s span, lacking spans) {
+// hearOfHome takes in whether a member has records for one.
+func (a *awaited) hearOfHome(from peerid.ID, at ring.Position, restoring bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if p, known := a.by[from]; restoring {
+		p.Homes, p.heard = allIfMany(p.Homes.plus(span{Lo: at, Hi: at})), time.Now()
+		a.by[from] = p
+	} else if known {
+		p.Homes = p.Homes.minus(span{Lo: at, Hi: at})
+		a.by[from] = p
+	}
+}
+
+// amend does nothing unless the member is restoring.
+func (a *awaited) amend(from peerid.ID, change func(*promise)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if p, restoring := a.by[from]; restoring {
-		if p.gaps = p.gaps.minus(s).plus(lacking...); len(p.gaps) > maxVisitsPerPeer*wire.MaxLacking {
-			p.gaps = spansOf(ring.Arc{})
-		}
+		change(&p)
 		a.by[from] = p
 	}
+}
+
+func allIfMany(gaps spans) spans {
+	if len(gaps) > maxVisitsPerPeer*wire.MaxLacking {
+		return spansOf(ring.Arc{})
+	}
+	return gaps
+}
+
+// compared takes in where a span of a visitor's has more than ours.
+func (a *awaited) compared(from peerid.ID, s span, lacking spans) {
+	a.amend(from, func(p *promise) {
+		if p.visiting {
+			p.Gaps = allIfMany(p.Gaps.minus(s).plus(lacking...))
+		}
+	})
 }
 
 // at reports whether as many members as save a write are restoring a position. Fewer could flag any shard at will.
@@ -55,16 +98,79 @@ func (a *awaited) at(position ring.Position) bool {
 	maps.DeleteFunc(a.by, func(_ peerid.ID, p promise) bool { return time.Since(p.heard) > gapsKept })
 	restorers := 0
 	for _, p := range a.by {
-		if p.gaps.overlaps(span{Lo: position, Hi: position}) {
-			restorers++
+		if here := (span{Lo: position, Hi: position}); p.Gaps.overlaps(here) || p.Homes.overlaps(here) {
+			if restorers++; p.BorneOut {
+				return true
+			}
 		}
 	}
 	return restorers >= ring.Quorum
 }
 
-// lists reports whether a caller is a member in this peer's table.
-func (r *Replica) lists(caller peerid.Peer) bool {
-	view, at := r.Overlay.View(), r.Rules.Position(r.Overlay.Caller(caller))
-	isCaller := func(m overlay.Member) bool { return m.ID == caller.ID }
-	return view.Covers(at) && slices.ContainsFunc(view.Successors(at, ring.Replicas), isCaller)
+// awaitsRecordsOf reports whether an author's posts or cutoffs are being restored.
+func (r *Replica) awaitsRecordsOf(author posting.Key) bool {
+	a := &r.visits.awaited
+	return a.at(shard.Author(author, shard.Posts).Home) || a.at(shard.Author(author, shard.Recalls).Home)
+}
+
+// encoded returns nil for a member that flags nothing.
+func (a *awaited) encoded(member peerid.ID) (encoded []byte) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if p := a.by[member]; len(p.Gaps)+len(p.Homes) > 0 && time.Since(p.heard) <= gapsKept {
+		encoded, _ = cbor.Marshal(p) // which cannot fail
+	}
+	return encoded
+}
+
+func promisesIn(tx store.Reader) map[peerid.ID]promise {
+	by := map[peerid.ID]promise{}
+	for key, value := range store.Under(tx, store.Meta, []byte(metakey.AwaitedPrefix)) {
+		if p := (promise{heard: time.Now()}); cbor.Unmarshal(value, &p) == nil {
+			by[peerid.ID(key[len(metakey.AwaitedPrefix):])] = p
+		}
+	}
+	return by
+}
+
+// keepPromise lets a member's outlast a restart, since its next visit may be ten minutes away.
+func (r *Replica) keepPromise(of peerid.ID) {
+	key := append([]byte(metakey.AwaitedPrefix), of[:]...)
+	if kept, _ := store.Get(r.Store, store.Meta, key); bytes.Equal(kept, r.visits.awaited.encoded(of)) {
+		return
+	}
+	_ = r.Store.Update(func(w store.Writer) error { // or else the next visit or sweep does
+		w.MarkUpkeep()
+		if encoded := r.visits.awaited.encoded(of); encoded != nil {
+			return w.Put(store.Meta, key, encoded)
+		}
+		return w.Delete(store.Meta, key)
+	})
+}
+
+func (r *Replica) eraseLapsedPromises() {
+	for member := range store.Peek(r.Store, promisesIn) {
+		r.keepPromise(member)
+	}
+}
+
+// hearRestorer takes in what a visitor says of its restoring.
+func (r *Replica) hearRestorer(from peerid.Peer, said *wire.Bring) {
+	restoring := said.Restoring && r.lists(r.Overlay.Caller(from))
+	if said.Elsewhere {
+		r.visits.awaited.hearOfHome(from.ID, said.Span.Lo, restoring)
+	} else {
+		r.visits.awaited.hear(from.ID, restoring)
+	}
+	if restoring && r.isBorneOut(from.ID, said.Alibis) {
+		r.visits.awaited.amend(from.ID, func(p *promise) { p.BorneOut = true })
+	}
+	r.keepPromise(from.ID)
+}
+
+// lists reports whether a peer is a member in this one's table.
+func (r *Replica) lists(p peerid.Peer) bool {
+	view, at := r.Overlay.View(), r.Rules.Position(p)
+	isIt := func(m overlay.Member) bool { return m.ID == p.ID }
+	return view.Covers(at) && slices.ContainsFunc(view.Successors(at, ring.Replicas), isIt)
 }

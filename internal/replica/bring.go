@@ -94,10 +94,17 @@ func (r *Replica) firstEntry(s span) (at ring.Position, found bool, err error) {
 
 type broughtAnswer = quorum.Answer[wire.Brought]
 
+func (r *Replica) beginBring(request wire.Bring) *quorum.Round[wire.Brought] {
+	if request.Restoring {
+		request.Alibis = r.alibisOfMissing()
+	}
+	how := overlay.RouteOptions{Class: transport.Repair}
+	return quorum.Begin(r.ctx, r.Client, request.Span.Lo, how, quorum.Call(r.Client, wire.BringMethod, request))
+}
+
 // visit asks the replicas at the beginning of a span. Their answer stops where their set does.
 func (t *tour) visit(s span) visited {
-	round := quorum.Begin(t.ctx, t.Client, s.Lo, overlay.RouteOptions{Class: transport.Repair},
-		quorum.Call(t.Client, wire.BringMethod, wire.Bring{Span: s, Visit: t.number, Restoring: t.visits.wentOnAlone.Load()}))
+	round := t.beginBring(wire.Bring{Span: s, Visit: t.number, Restoring: t.visits.wentOnAlone.Load()})
 	defer round.Close()
 	v := visited{s, outcome{pending: spans{s}}}
 	for round.Next() {

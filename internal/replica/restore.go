@@ -17,12 +17,33 @@ import (
 
 // Replicas take no copies from a side that was away for under a day, so its members publish them anew.
 
-// restore does so for the spans that were refused, and for the children that no hand-over leads to any more.
-func (r *Replica) restore(ctx context.Context, lost spans) {
-	for child, sample := range r.children() {
-		if at := child.Position(); !r.leadsTo(ctx, shard.Shard{Home: child.Home}, child, sample) {
-			lost = lost.plus(span{Lo: at, Hi: at})
+// lostAmong returns the children that no hand-over leads to any more.
+func (r *Replica) lostAmong(ctx context.Context, children map[shard.Shard]posting.ID) (lost []shard.Shard) {
+	for child, sample := range children {
+		if !r.leadsTo(ctx, shard.Shard{Home: child.Home}, child, sample) {
+			lost = append(lost, child)
 		}
+	}
+	return lost
+}
+
+// tellHomes says whether this peer is restoring children of theirs. It may hold nothing that a visit would show them.
+func (r *Replica) tellHomes(homes []ring.Position, restoring bool) {
+	for _, at := range homes {
+		round := r.beginBring(wire.Bring{Span: span{Lo: at, Hi: at}, Restoring: restoring, Elsewhere: true})
+		for round.Next() {
+			if len(round.Answers()) >= ring.Replicas {
+				break
+			}
+		}
+		round.Close()
+	}
+}
+
+// restore does so for the spans that were refused, and for the lost children.
+func (r *Replica) restore(ctx context.Context, lost spans, children []shard.Shard) {
+	for _, child := range children {
+		lost = lost.plus(span{Lo: child.Position(), Hi: child.Position()})
 	}
 	r.Courier.Restore(ctx, func(s shard.Shard) bool { return lost.overlaps(span{Lo: s.Position(), Hi: s.Position()}) })
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -44,6 +45,9 @@ func (l *leasing) noteReturn(stands standing.Report, broken, renamed bool) {
 			l.visits.wentOnAlone.Store(true)
 		}
 		l.visits.returned.Raise()
+	}
+	if stands.StartedOver != 0 && (renamed || stands.StartedOver != l.startedOver) {
+		l.visits.sideChanged.Raise()
 	}
 	l.noteSide(stands)
 }
@@ -93,20 +97,38 @@ func (r *Replica) restoreAll(began time.Duration) bool {
 	defer cancel()
 	restored := async.NewSignal()
 	t, all, begun := r.newTour(), spansOf(ring.Arc{}), false
-	return r.repeatPasses(began, restored, func(merged bool) bool {
+	children := r.children()
+	var lost []shard.Shard
+	var homes []ring.Position
+	done := r.repeatPasses(began, restored, func(merged bool) bool {
 		shown := t.pass(all)
 		if len(shown.pending) == 0 || begun {
 			t = r.newTour()
 		}
 		if merged && !begun {
+			children = r.children()
+		}
+		if !begun {
+			lost = r.lostAmong(ctx, children)
+		}
+		for _, child := range lost {
+			if !slices.Contains(homes, child.Home) {
+				homes = append(homes, child.Home)
+			}
+		}
+		if r.tellHomes(homes, true); merged && !begun {
 			begun = true
 			restoring.Go(func() {
-				r.restore(ctx, all.minus(shown.held...))
+				r.restore(ctx, all.minus(shown.held...), lost)
 				restored.Raise()
 			})
 		}
 		return false
 	})
+	if done {
+		r.tellHomes(homes, false)
+	}
+	return done
 }
 
 // bringAll goes on until quorums hold all that this peer does, or they would no longer take it.

@@ -51,6 +51,7 @@ func (v *visitor) run(ctx context.Context, result *visit) {
 		v.Log.Debug("comparing with a visitor failed", "peer", v.peer, "error", err)
 	} else {
 		v.visits.awaited.compared(v.peer.ID, v.span, v.lacking)
+		v.keepPromise(v.peer.ID)
 	}
 	if v.visits.close(result, v.lacking, err); v.unflag != nil {
 		async.Sleep(v.ctx, lease.Term) // by then the fellows have it too, or the visitor has tried again

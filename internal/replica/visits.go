@@ -13,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -56,6 +57,8 @@ type visits struct {
 	begun chan func()
 	// returned says that this peer has visits of its own to make.
 	returned async.Signal
+	// sideChanged says that its side has started over, or has done so and has other members now.
+	sideChanged async.Signal
 	// wentOnAlone says that it comes from a side that had started over, and has yet to restore what that saved.
 	wentOnAlone atomic.Bool
 	awaited     awaited
@@ -69,10 +72,13 @@ type visits struct {
 
 func (r *Replica) startVisits() {
 	r.visits.begun, r.visits.returned, r.visits.all = make(chan func()), make(chan struct{}, 1), map[visitKey]*visit{}
-	r.visits.awaited.by = map[peerid.ID]promise{}
+	r.visits.awaited.by, r.visits.sideChanged = store.Peek(r.Store, promisesIn), async.NewSignal()
+	wire.AlibiMethod.Handle(r.Endpoint, r.serveAlibi)
 	wire.BringMethod.Handle(r.Endpoint, r.serveBring)
 	wire.LostMethod.Handle(r.Endpoint, r.serveLost)
 	r.workers.Go(r.bringAfterReturns)
+	r.visits.sideChanged.Raise() // the last run may have ended before it had all
+	r.workers.Go(r.gatherAlibis)
 	r.workers.Go(func() {
 		for {
 			select {
@@ -188,11 +194,14 @@ func (r *Replica) upToMember(s span, set lease.Set) span {
 }
 
 func (r *Replica) serveBring(ctx context.Context, from peerid.Peer, request wire.Request[wire.Bring]) (wire.Reply[wire.Brought], error) {
-	r.visits.awaited.hear(from.ID, request.Body.Restoring && r.lists(from))
+	r.hearRestorer(from, &request.Body)
 	asked := request.Body.Span
 	role := r.RoleAt(asked.Lo)
 	if !role.Reads || asked.Lo > asked.Hi {
 		return reply(role, request.Named, false, wire.Brought{}), nil
+	}
+	if request.Body.Elsewhere {
+		return reply(role, request.Named, true, wire.Brought{}), nil
 	}
 	key := visitKey{from.ID, r.upToMember(asked, role.Set)}
 	brought := wire.Brought{Done: from.ID == r.self}

@@ -40,6 +40,15 @@ func (s *State) Lost(id peerid.ID) (Lost, bool) {
 	return s.lost[i], true
 }
 
+// MissingSince returns the Unix time since which this peer has been without a member that it remembers.
+func (s *State) MissingSince(m Member) (since int64, missing bool) {
+	if st := s.find(m); st != nil {
+		return min(st.left.Unix, st.sharedAt), !st.live
+	}
+	lost, missing := s.Lost(m.ID)
+	return lost.LeftAt, missing && lost.LeftAt != 0
+}
+
 // Strays returns the former members that are remembered, and that no census asks.
 func (s *State) Strays() (strays []peerid.Peer) {
 	for _, l := range s.lost {

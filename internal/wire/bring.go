@@ -27,6 +27,10 @@ type Bring struct {
 	Visit uint32 `cbor:"2,keyasint,omitzero"`
 	// Restoring says that the caller will write anew what the replica lacks and may not take.
 	Restoring bool `cbor:"3,keyasint,omitzero"`
+	// Alibis are those of the members of its side that are missing.
+	Alibis []Alibi `cbor:"4,keyasint,omitzero"`
+	// Elsewhere makes Restoring about the home at Span.Lo, whose records it has in other shards. Nothing is compared.
+	Elsewhere bool `cbor:"5,keyasint,omitzero"`
 }
 
 // Brought is a replica's answer to a Bring.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/overlay"
 )
 
 // searchWhileRestoring returns an error if a whole answer lacks a post once the sides have had time to meet.
@@ -35,11 +35,38 @@ func TestAnswersAreFlaggedUntilTheirPostsAreRestored(t *testing.T) {
 	})
 }
 
-// One that is left of a side cannot be told from a liar who wants a shard flagged.
-func TestKnownBugWhatOneMemberRestoresIsLackingWithNoFlag(t *testing.T) {
+func TestWhatTheLastOfThreeRestoresIsFlagged(t *testing.T) {
 	inSecession(t, func(s *secession) {
 		s.crashes = 2
-		knownbug.Always(s.T, s.searchWhileRestoring)
+		if err := s.searchWhileRestoring(); err != nil {
+			s.T.Fatal(err)
+		}
+	})
+}
+
+// The longer restoring takes, the rarer are the visits that would tell the replicas again.
+func TestTheFlagOfRestoringOutlastsRestartsAndReachesLiveSearches(t *testing.T) {
+	inSecession(t, func(s *secession) {
+		_, posts := s.saveAPage()
+		reader := s.rest[len(s.rest)-1]
+		stream := s.Watch(reader, "west")
+		s.noLoans.Store(true)
+		s.meet()
+		time.Sleep(3 * time.Minute)
+		stream.Mu.Lock()
+		s.T.Log(stream.Said)
+		if n := len(stream.Said); n == 0 || stream.Said[n-1] != "unavailable" {
+			s.T.Errorf("a live search has said %q", stream.Said)
+		}
+		stream.Mu.Unlock()
+		s.RunFor(3 * time.Hour)
+		time.Sleep(time.Minute)
+		s.RestartWith(s.rest[:overlay.RoutePeers], 2*Due, nil)
+		for range 20 {
+			if time.Sleep(2 * time.Second); s.WrongAnswers(reader, []string{"west"}, len(posts)) > 0 {
+				s.T.Fatal("a whole answer lacks posts")
+			}
+		}
 	})
 }
 

@@ -1,0 +1,143 @@
+package hostile
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/metakey"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// plantFromOwnSide has members start as if they had just come back with some entries, from a side that went on alone.
+func (w *world) plantFromOwnSide(members []*device, entries ...shard.Entry) {
+	for _, e := range entries {
+		w.plant(members, e)
+	}
+	for _, d := range members {
+		w.check(d.store.Update(func(tx store.Writer) error {
+			return tx.Put(store.Meta, []byte(metakey.Returned), []byte{2})
+		}))
+	}
+}
+
+// expectFlagUntilFound allows no whole answer that lacks a post, and no flag at the end.
+func (w *world) expectFlagUntilFound(query string, posts int, within time.Duration) {
+	w.Helper()
+	for began := time.Now(); time.Since(began) < within; time.Sleep(2 * time.Second) {
+		if found, partial := w.search(w.reader, query); !partial && len(found) == posts {
+			return
+		} else if !partial {
+			w.Fatalf("after %v a whole answer has %d of %d posts", time.Since(began), len(found), posts)
+		}
+	}
+	w.Fatal("the flag stays")
+}
+
+func (w *world) visit(from *device, in shard.Shard, said wire.Bring) {
+	said.Span = wire.Span{Lo: in.Position(), Hi: in.Position()}
+	for _, d := range w.replicas(in) {
+		must(wire.BringMethod.Call(w.ctx, from.Client().Endpoint, d.peer(), wire.Request[wire.Bring]{Body: said}))
+	}
+}
+
+func TestALostLaneFlagsItsHomeThoughNoHolderOfThatReturns(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		w.rules.Period = time.Minute
+		lanes := anHourAgo(shard.LaneDepth, 2)
+		post := must(w.writersKey().Post(posting.FirstAt(lanes.Range.Start).Time(), word))
+		lane := wordShard().Child(lanes, post.ID.Order())
+		w.plantFromOwnSide(w.from(lane.Position())[:3], shard.Entry{Shard: lane, Record: post})
+		w.start()
+		time.Sleep(due)
+		w.expectFlagUntilFound(word, 1, 4*time.Minute)
+	})
+}
+
+func TestALaneThatIsBeingRestoredIsNotFolded(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		lanes := anHourAgo(shard.LaneDepth, 2)
+		lane := wordShard().Child(lanes, lanes.Range.Start)
+		w.start()
+		folds := func() bool {
+			request := wire.Request[wire.Fold]{Body: wire.Fold{Shard: lane}}
+			return must(wire.FoldMethod.Call(w.ctx, w.reader.Client().Endpoint, w.replicas(lane)[0].peer(), request)).Serving
+		}
+		before := folds()
+		for _, d := range w.from(lane.Position())[5:8] {
+			w.visit(d, lane, wire.Bring{Restoring: true, Elsewhere: true})
+		}
+		if !before || folds() {
+			w.Errorf("it is folded before: %t, and meanwhile: %t", before, folds())
+		}
+	})
+}
+
+// The neighbours' keys sign what they would on a side that had started over with everybody on it.
+func TestAlibisOfMembersWhoWereNotMissingFlagNothing(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.start()
+		far := w.from(wordShard().Position())[8:11]
+		liar, said := far[0], wire.Bring{Restoring: true, Elsewhere: true}
+		for _, d := range far[1:] {
+			alibi := wire.Alibi{By: d.peer(), At: time.Now().Unix()}
+			alibi.Signature = ed25519.Sign(d.Key, alibi.Message(w.rules.ID(), liar.peer().ID))
+			forged := wire.Alibi{By: d.peer(), At: alibi.At + 3600, Signature: alibi.Signature}
+			said.Alibis = append(said.Alibis, alibi, forged)
+		}
+		flags := func() bool {
+			w.visit(liar, wordShard(), said)
+			_, partial := w.search(w.reader, word)
+			return partial
+		}
+		if time.Sleep(time.Minute); flags() {
+			w.Fatal("members who are present bear a liar out")
+		}
+		if w.stopInTurn(far[1:]); flags() {
+			w.Fatal("members who left later bear a liar out")
+		}
+		for i, d := range far[1:] {
+			late := &said.Alibis[2*i+1]
+			late.Signature = ed25519.Sign(d.Key, late.Message(w.rules.ID(), liar.peer().ID))
+		}
+		if !flags() {
+			w.Error("members who were missing bear nobody out")
+		}
+	})
+}
+
+// restoreAfterItsCutoff has one member bring a post that a cancelled purge has left.
+// The purging device has put the cutoff back already.
+func (w *world) restoreAfterItsCutoff(holdsAuthorsShard bool) error {
+	w.rules.Period = time.Minute
+	post := must(w.writersKey().Post(time.Now().Add(-time.Hour), word))
+	cutoff := w.recallOf(posting.CutoffID(post.Author, posting.AnyDate, posting.OrderAt(time.Now())))
+	w.plantOnHolders(cutoff)
+	brought := []shard.Entry{{Shard: wordShard(), Record: post}}
+	if holdsAuthorsShard {
+		brought = []shard.Entry{{Shard: w.writersShard(), Record: post}, cutoff}
+	}
+	w.plantFromOwnSide(w.from(brought[0].Shard.Position())[10:11], brought...)
+	w.start()
+	time.Sleep(4 * time.Minute)
+	if found, partial := w.search(w.reader, word); partial {
+		w.Fatal("the word is flagged")
+	} else if len(found) == 0 {
+		return errors.New("a whole answer lacks the post")
+	}
+	return nil
+}
+
+func TestARestoredPostPassesTheCutoffsOfItsOwnSide(t *testing.T) {
+	simulate(t, 12, func(w *world) { w.check(w.restoreAfterItsCutoff(true)) })
+}
+
+// Every disk is as it would be if the purge had been made on the other side, and had to keep the post out.
+func TestKnownBugACutoffShutsOutASparedPostThatOnlyAWordsHolderRestores(t *testing.T) {
+	simulate(t, 12, func(w *world) { knownbug.Always(w.T, func() error { return w.restoreAfterItsCutoff(false) }) })
+}
