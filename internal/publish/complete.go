@@ -145,11 +145,28 @@ func (p *Publisher) completeVersion(ctx context.Context, h holding, record *post
 		return j.deliverCard(record) == nil
 	}
 	admission := j.admitStored(h, lacking)
-	if admission == nil {
-		return false
+	return admission != nil && j.deliverStored(deliveries, admission, h.written)
+}
+
+// DeliverLent makes one try at writing a record that has a loan from some period to the terms that lack it.
+func (p *Publisher) DeliverLent(ctx context.Context, record *posting.Record, period uint64) {
+	deliveries, lacking := p.survey(ctx, record, shard.TermsOf(record))
+	if len(lacking) == 0 {
+		return
 	}
+	j, end := p.errand(ctx, task{Record: record.Raw, Pause: dutyPause}, record)
+	defer end()
+	lend := wire.Lend{Record: record.Raw, Period: period, Lacking: lacking[0]}
+	if admission := j.borrow(j.ctx, record, lend); admission != nil {
+		j.deliverStored(deliveries, admission, 0)
+	}
+}
+
+// deliverStored reports whether the record needs no other try. written is as in a holding.
+func (j *job) deliverStored(deliveries []*delivery, admission *wire.Admission, written uint64) (done bool) {
+	record := j.record
 	// A purge's number is no lower than its time, so when the post was written tells which purges it comes after.
-	made := posting.FirstAt(max(h.written, record.ID.Order())).Time()
+	made := posting.FirstAt(max(written, record.ID.Order())).Time()
 	j.caution.Store(&caution{Heard: posting.OrderAt(made.Add(-posting.ClockSlack))})
 	t := &ticket{pass: admission.Pass()}
 	if j.deliverAll(deliveries[:1], record, t) != nil {
@@ -157,7 +174,7 @@ func (p *Publisher) completeVersion(ctx context.Context, h holding, record *post
 	}
 	// A version that has reached the author's shard since the admission may be a later one.
 	isLater := func(raw []byte) bool {
-		other, err := p.Verifier.Open(raw)
+		other, err := j.Verifier.Open(raw)
 		return err == nil && rivals(record, other) && other.Supersedes(record)
 	}
 	return !slices.ContainsFunc(deliveries[0].met, isLater) && j.deliverAll(deliveries, record, t) == nil

@@ -10,8 +10,11 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/murmur-search/murmur/internal/async"
+	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
@@ -20,13 +23,24 @@ import (
 
 // A stored record may be lacking under some terms, and its author may never return to claim a slot for them.
 // So its gate lends it one that the author has let lapse, which keeps to the rate and takes nothing from the author.
+//
+// A borrower could waste the slot, by delivering nothing or by asking each replica for another record.
+// So one of them, the slot's lender, chooses the record for all, and sees that it is delivered.
 
 // Each loan costs a gate's replica reads of two shards, and an entry in memory.
 const loansASecond, loansAtOnce = 4, 32
 
+// borrowersLead is how long a lender leaves the delivery to the borrower.
+const borrowersLead = 2 * quorum.RoundTime
+
 type authorsSlot struct {
 	author posting.Key
 	posting.Slot
+}
+
+// lenderOf takes turns among a gate's replicas, so a hostile one can waste only its own share.
+func lenderOf(slot posting.Slot, replicas lease.Set) peerid.Peer {
+	return replicas[(slot.Period+uint64(slot.Number))%uint64(len(replicas))]
 }
 
 // loans are the lent slots whose admissions are still in force.
@@ -39,6 +53,8 @@ type loans struct {
 	to map[authorsSlot]posting.Sum
 	// heard counts the requests that were looked into.
 	heard map[borrower]int
+	// looks are closed when the last request for a slot has been looked into.
+	looks map[authorsSlot]chan struct{}
 }
 
 // borrower is those who ask from one place on the ring, for the slots of one period.
@@ -48,23 +64,41 @@ type borrower struct {
 }
 
 func newLoans() *loans {
-	pace := rate.NewLimiter(loansASecond, loansAtOnce)
-	return &loans{began: time.Now(), pace: pace, to: map[authorsSlot]posting.Sum{}, heard: map[borrower]int{}}
+	return &loans{
+		began: time.Now(), pace: rate.NewLimiter(loansASecond, loansAtOnce),
+		to: map[authorsSlot]posting.Sum{}, heard: map[borrower]int{}, looks: map[authorsSlot]chan struct{}{},
+	}
 }
 
-// hear reports whether to look into a request. A borrower leaves as much of the pace to others as it has used.
-func (l *loans) hear(from ring.Position, slot authorsSlot, post posting.Sum, isOver func(period uint64) bool) bool {
+// hear returns what to close once a request has been looked into, or nil if it is not to be.
+// A borrower leaves as much of the pace to others as it has used.
+func (l *loans) hear(from ring.Position, slot authorsSlot, post posting.Sum, isOver func(uint64) bool) chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	maps.DeleteFunc(l.to, func(s authorsSlot, _ posting.Sum) bool { return isOver(s.Period) })
 	maps.DeleteFunc(l.heard, func(b borrower, _ int) bool { return isOver(b.period) })
+	maps.DeleteFunc(l.looks, func(s authorsSlot, _ chan struct{}) bool { return isOver(s.Period) })
 	by := borrower{from, slot.Period}
 	itsTurn := l.pace.Tokens() >= float64(min(l.heard[by]+1, loansAtOnce))
 	if !l.isFreeFor(slot, post) || time.Since(l.began) < wire.AdmissionGrace || !itsTurn || !l.pace.Allow() {
-		return false
+		return nil
 	}
 	l.heard[by]++
-	return true
+	l.looks[slot] = make(chan struct{})
+	return l.looks[slot]
+}
+
+// hasGoneTo reports whether a slot is a post's, once the look that is under way has ended.
+func (l *loans) hasGoneTo(ctx context.Context, slot authorsSlot, post posting.Sum) bool {
+	l.mu.Lock()
+	look := l.looks[slot]
+	l.mu.Unlock()
+	if look != nil {
+		async.Await(ctx, look)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.to[slot] == post
 }
 
 func (l *loans) isFreeFor(slot authorsSlot, post posting.Sum) bool {
@@ -73,14 +107,15 @@ func (l *loans) isFreeFor(slot authorsSlot, post posting.Sum) bool {
 }
 
 // take reports whether a slot can go to a post, and then keeps it from any other.
-func (l *loans) take(slot authorsSlot, post posting.Sum, isOver func(period uint64) bool) bool {
+func (l *loans) take(slot authorsSlot, post posting.Sum, isOver func(period uint64) bool) (taken, anew bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.isFreeFor(slot, post) || isOver(slot.Period) { // the loans of such a period are forgotten
-		return false
+		return false, false
 	}
+	_, lent := l.to[slot]
 	l.to[slot] = post
-	return true
+	return true, !lent
 }
 
 func (g *gate) serveLend(
@@ -94,12 +129,52 @@ func (g *gate) serveLend(
 	admission := request.Body.Admission(g.r.Rules.Rate, len(role.Set))
 	slot := authorsSlot{record.Author, admission.Slot}
 	var signature []byte
-	place := g.r.Rules.Position(g.r.Overlay.Caller(from))
-	heard := g.hasLapsedUnused(slot, role) && g.loans.hear(place, slot, record.Sum, g.periodOver)
-	if heard && g.needsLoan(ctx, record, &request.Body, from.ID) && g.loans.take(slot, record.Sum, g.periodOver) {
+	if g.hasLapsedUnused(slot, role) && g.lends(ctx, &loan{request.Body, record, slot, from, role.Set}) {
 		signature = g.sign(admission, record)
 	}
 	return reply(role, request.Named, role.Writes, signature), nil
+}
+
+// loan is one that has been asked for.
+type loan struct {
+	wire.Lend
+	record   *posting.Record
+	slot     authorsSlot
+	asker    peerid.Peer
+	replicas lease.Set
+}
+
+func (l *loan) isAskedByFellow() bool { return l.replicas.Has(l.asker.ID) }
+
+func (g *gate) lends(ctx context.Context, l *loan) bool {
+	if l.isAskedByFellow() && g.loans.hasGoneTo(ctx, l.slot, l.record.Sum) {
+		return true
+	}
+	look := g.loans.hear(g.r.Rules.Position(g.r.Overlay.Caller(l.asker)), l.slot, l.record.Sum, g.periodOver)
+	if look == nil {
+		return false
+	}
+	defer close(look)
+	lender := lenderOf(l.slot.Slot, l.replicas)
+	if !g.needsLoan(ctx, l) || lender.ID != g.r.self && !g.isLentBy(ctx, lender, l) {
+		return false
+	}
+	taken, anew := g.loans.take(l.slot, l.record.Sum, g.periodOver)
+	if anew && lender.ID == g.r.self {
+		g.r.workers.TryGo(func() {
+			if async.Sleep(g.r.ctx, borrowersLead) {
+				g.r.Courier.DeliverLent(g.r.ctx, l.record, l.Period)
+			}
+		})
+	}
+	return taken
+}
+
+func (g *gate) isLentBy(ctx context.Context, lender peerid.Peer, l *loan) bool {
+	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
+	defer cancel()
+	answer, err := wire.LendMethod.Call(ctx, g.r.Endpoint, lender, wire.Request[wire.Lend]{Body: l.Lend})
+	return err == nil && len(answer.Body) > 0
 }
 
 func (g *gate) hasLapsedUnused(slot authorsSlot, role Role) bool {
@@ -119,8 +194,8 @@ func (g *gate) hasLapsedUnused(slot authorsSlot, role Role) bool {
 }
 
 // needsLoan reports whether one of a record's terms lacks it, and nothing has taken its place.
-func (g *gate) needsLoan(ctx context.Context, record *posting.Record, lend *wire.Lend, asker peerid.ID) bool {
-	lacking := lend.Lacking
+func (g *gate) needsLoan(ctx context.Context, l *loan) bool {
+	record, lacking := l.record, l.Lacking
 	terms, isNamed := shard.TermsOf(record), func(t shard.Term) bool { return t.Shard.Home == lacking }
 	author := terms[0].Shard
 	if !slices.ContainsFunc(terms, isNamed) {
@@ -130,9 +205,9 @@ func (g *gate) needsLoan(ctx context.Context, record *posting.Record, lend *wire
 	var looking sync.WaitGroup
 	looking.Go(func() { saved, sure = g.r.Courier.IsSaved(ctx, shard.Shard{Home: lacking}, record) })
 	// Anybody can read the posts that lack late terms, and could take their slots and deliver nothing.
-	in := *cmp.Or(lend.Child, &author)
-	mayAsk := !slices.ContainsFunc(shard.LateTermsOf(record), isNamed) ||
-		g.r.leadsTo(ctx, author, in, record.ID) && g.isMemberAt(ctx, in.Position(), asker)
+	in := *cmp.Or(l.Child, &author)
+	mayAsk := !slices.ContainsFunc(shard.LateTermsOf(record), isNamed) || l.isAskedByFellow() ||
+		g.r.leadsTo(ctx, author, in, record.ID) && g.isMemberAt(ctx, in.Position(), l.asker.ID)
 	stands := mayAsk && g.stillStands(ctx, author, record)
 	looking.Wait()
 	return stands && sure && !saved

@@ -283,6 +283,31 @@ func TestKnownBugAHolderTakesAnAuthorsLoansAndDeliversNothing(t *testing.T) {
 	})
 }
 
+// The holder asks first in every period, and no other asks at all.
+func TestAHolderThatDeliversNothingWastesNoLoan(t *testing.T) {
+	for name, divides := range map[string]bool{"it takes the slots": false, "it divides the gate": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 8, func(w *world) {
+				w.rules.Rate, w.rules.Period = 1, time.Minute
+				posts, holder := w.plantFirstRelease(3, 0), w.replicas(w.writersShard())[0]
+				w.forgetUpgrade()
+				w.start()
+				for range posts {
+					period, order := wire.PeriodAt(time.Now(), w.rules.Period), slices.Clone(posts)
+					w.sleepToNextPeriod(-time.Second)
+					for _, gate := range w.replicas(shard.Author(w.writer.author(), shard.Claims)) {
+						if w.lentTo(holder, gate, period, order); divides {
+							slices.Reverse(order)
+						}
+					}
+				}
+				w.sleepToNextPeriod(0)
+				w.expectUnderLateTerms(posts)
+			})
+		})
+	}
+}
+
 func lateHome() ring.Position { return shard.Word("obrien").Shard.Home }
 
 // forgetUpgrade keeps the holders from asking for loans themselves.
