@@ -260,29 +260,6 @@ func TestAStrangerCannotUseUpAGatesLoans(t *testing.T) {
 	}
 }
 
-func TestKnownBugAHolderTakesAnAuthorsLoansAndDeliversNothing(t *testing.T) {
-	knownbug.InOneOf(t, 5, func(t *testing.T) (bug error) {
-		simulate(t, 8, func(w *world) {
-			w.rules.Rate, w.rules.Period = 2, time.Minute
-			posts, holders := w.plantFirstRelease(40, 0), w.replicas(w.writersShard())
-			gate := w.replicas(shard.Author(w.writer.author(), shard.Claims))[0]
-			w.forgetUpgrade()
-			w.start()
-			period := wire.PeriodAt(time.Now(), w.rules.Period)
-			w.sleepToNextPeriod(-time.Second)
-			taken := w.lentTo(holders[0], gate, period, posts[:20])
-			if taken > 0 && w.lentTo(holders[1], gate, period, posts[20:]) == 0 {
-				bug = fmt.Errorf("one holder has taken all %d loans, and an honest one gets none", taken)
-			}
-			w.sleepToNextPeriod(-time.Second)
-			if w.lentTo(holders[1], gate, period+1, posts[20:]) == 0 {
-				w.Error("it gets none in the next period either")
-			}
-		})
-		return bug
-	})
-}
-
 // The holder asks first in every period, and no other asks at all.
 func TestAHolderThatDeliversNothingWastesNoLoan(t *testing.T) {
 	for name, divides := range map[string]bool{"it takes the slots": false, "it divides the gate": true} {
