@@ -168,7 +168,7 @@ func (c client) remove(due time.Duration, author int, id string) history.Delete 
 	return entry
 }
 
-func (c client) update(due time.Duration, author int, profile workload.Profile) {
+func (c client) update(due time.Duration, author int, profile workload.Profile) history.Update {
 	c.written.Add(1)
 	entry := history.Update{Key: c.keyOf(author), Username: profile.Username, DisplayName: profile.DisplayName, Bio: profile.Bio}
 	entry.Op = c.call(due, func(ctx context.Context, s *fleet.Session) error {
@@ -187,6 +187,7 @@ func (c client) update(due time.Duration, author int, profile workload.Profile) 
 	})
 	c.Progress.writes.Add(1)
 	c.rec.Add(entry)
+	return entry
 }
 
 func isRefusal(err error) bool {

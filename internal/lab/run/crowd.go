@@ -37,6 +37,8 @@ type crowd struct {
 	*cutter
 	// saved is the posts that were saved at once, in that order.
 	saved ledger[post]
+	// renames is every change of a profile, whatever became of it.
+	renames ledger[history.Update]
 	// flooding counts the flooder's posts that are not yet saved or refused, on each side.
 	flooding [plan.Sides]atomic.Int64
 }
@@ -107,7 +109,7 @@ func (c *crowd) delete(member client, rng *rand.Rand) {
 }
 
 func (c *crowd) rename(member client, rng *rand.Rand) {
-	member.update(c.now(), c.renamer(rng), workload.Profile{Username: crowdWord(rng.IntN(renamers))})
+	c.renames.add(member.update(c.now(), c.renamer(rng), workload.Profile{Username: crowdWord(rng.IntN(renamers))}))
 }
 
 // flood has one author post on every side, faster than the rate. A side that keeps
@@ -183,16 +185,23 @@ func (c *crowd) readOutboxes() bool {
 }
 
 // overtakenEdits counts a peer's changes of profiles that wait for their users, since another device's came first.
-func (c *crowd) overtakenEdits(p *fleet.Peer) (n int) {
-	if session := p.Session(); session != nil {
-		pending, _ := session.Client.Pending(c.ctx) // an error excuses none
-		for _, write := range pending {
-			if write.Held == api.ByProfile {
-				n++
-			}
+func (c *crowd) overtakenEdits(p *fleet.Peer) int {
+	session := p.Session()
+	if session == nil {
+		return 0
+	}
+	pending, _ := session.Client.Pending(c.ctx) // an error excuses none
+	held := map[string]int{}
+	for _, write := range pending {
+		if write.Held == api.ByProfile {
+			held[write.Key]++
 		}
 	}
-	return n
+	excused := 0
+	for key, n := range held {
+		excused += min(n, check.MayBeOvertaken(c.renames.all(), p.Index, key))
+	}
+	return excused
 }
 
 // sweepSides searches for every word on each side, since a side may be wrong about only a few ranges.

@@ -1,0 +1,22 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/lab/history"
+)
+
+// MayBeOvertaken counts the changes of a profile that a peer may hold for its user. Each was left pending or had no
+// reply, and another peer took a change that may be later. The peer's own word would excuse any that is stuck.
+func MayBeOvertaken(updates []history.Update, peer int, key string) (n int) {
+	for _, own := range updates {
+		overtakes := func(u history.Update) bool {
+			return u.Key == key && u.Peer != peer && u.End >= own.Start && u.State != history.Refused
+		}
+		unsettled := own.State == history.Pending || own.Err != ""
+		if own.Peer == peer && own.Key == key && unsettled && slices.ContainsFunc(updates, overtakes) {
+			n++
+		}
+	}
+	return n
+}
