@@ -44,6 +44,8 @@
 #define YIELD_BY_DATES  27
 #define RESTORED_YIELDS 28
 #define SPLIT_IS_STUCK  29
+#define MEET_THE_SEATED 30
+#define DROPS_REMEMBER  31
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -120,7 +122,7 @@ typedef Bloc {
 	unsigned fresh : 5;  /* seated since the earlier census, and so within a Term */
 	unsigned disowned : 5; /* those that were dropped with its vote as a newcomer */
 	unsigned later : 5;    /* the joiners that have enrolled since it was last Whole */
-	byte heardOf;          /* the longer list that its voters had when it last seated somebody, or 0 */
+	byte heardOf;          /* the longer list that its voters had when it last changed its baseline, or 0 */
 	unsigned unsaved : 5 /* strikes that a restart would undo */
 }
 
@@ -138,7 +140,7 @@ byte unsure; /* the newcomers that have disowned some, and have since seated one
 byte ripe; /* the returning that would be Whole by their own baseline */
 
 hidden byte weight[32], turn, actor;
-hidden byte p, q, u, answer, seats, sides[BLOCS], keeps[BLOCS], backed, shorts, worst, latest, longest, longer, agree, carried, outvoted, entered, dropped, stricken, ahead;
+hidden byte p, q, u, answer, seats, sides[BLOCS], keeps[BLOCS], backed, shorts, worst, latest, longest, longer, agree, carried, outvoted, entered, dropped, stricken, ahead, changed;
 
 #define share(votes, total) (100 * weight[votes] >= WHOLE_SHARE * (total))
 #define most(votes, total)  (100 * weight[votes] > (rule(MAJORITY_ONLY) -> 50 : 40) * (total))
@@ -149,14 +151,15 @@ hidden byte p, q, u, answer, seats, sides[BLOCS], keeps[BLOCS], backed, shorts, 
 #define lent(b) (has(returning, b) && (bloc[b].reach & whole) != 0)
 
 #define firm    (me.counts & ~(rule(STRUCK_UNSURE) -> me.struck : 0))
+#define listOf(b, omitted) weight[bloc[b].listed & ~(bloc[b].struck & (omitted))]
 #define unknown (longest - weight[me.listed])
 
 /*
  * Sets longest to the weight that p lists, or that over 28% of its voters list, if that is more.
  * Sets worst to the least favourable baseline that another side may have, which has no entering
- * member if p's own is known to be the latest.
+ * member if p's own is known to be the latest. The omitted are left out of the lists of those who have struck them.
  */
-inline widen() {
+inline widen(omitted) {
 	answer = me.reach & me.listed;
 	longest = weight[me.listed];
 	latest = (me.counts & ~answer) == 0;
@@ -164,10 +167,10 @@ inline widen() {
 		latest = latest && !(has(me.counts & ~borrowing, q) && weight[bloc[q].counts] > weight[me.counts]);
 		longer = 0;
 		for (u : 0 .. BLOCS - 1) {
-			longer = longer | (has(answer & me.counts & ~(rule(RETURNERS_LIST) -> yielded : borrowing), u) && weight[bloc[u].listed] >= weight[bloc[q].listed]) << u
+			longer = longer | (has(answer & me.counts & ~(rule(RETURNERS_LIST) -> yielded : borrowing), u) && listOf(u, omitted) >= listOf(q, omitted)) << u
 		}
-		longest = (rule(LONGER_LISTS) && 100 * honest(longer) > 28 * weight[answer & me.counts] && weight[bloc[q].listed] > longest ->
-			weight[bloc[q].listed] : longest)
+		longest = (rule(LONGER_LISTS) && 100 * honest(longer) > 28 * weight[answer & me.counts] && listOf(q, omitted) > longest ->
+			listOf(q, omitted) : longest)
 	}
 	worst = firm | me.listed & ~answer & (latest -> me.counts : ALL)
 }
@@ -197,7 +200,7 @@ inline survey() {
 		unsure = unsure | ((me.disowned & (has(shorts, p) -> ALL : me.counts)) != 0 && rule(UNSURE_DROPPERS)) << p
 	}
 	for (p : 0 .. BLOCS - 1) {
-		widen();
+		widen(0);
 		seats = seatingMe | answer & ~me.counts;
 		keeps[p] = having(counts, p) | answer & ~me.counts;
 		sides[p] = (rule(UNSTRUCK_SIDES) -> unstruck : answer) & ~returning & ~unsure;
@@ -206,7 +209,7 @@ inline survey() {
 			carries(keeps[p]) || !rule(BACKED_SIDES)) << p
 	}
 	for (p : 0 .. BLOCS - 1) {
-		widen();
+		widen(0);
 		keeps[p] = keeps[p] & (rule(BACKED_KEEPERS) -> backed | ~me.counts : ALL);
 		split = split | carries(keeps[p]) << p;
 		split = split | most(sides[p] & backed & me.counts, largest) << p
@@ -239,7 +242,7 @@ inline follow(who) {
 
 /* Makes the changes of the baseline that a census carries. */
 inline amend(who) {
-	p = who; widen(); carried = 0; outvoted = 0;
+	p = who; widen(0); carried = 0; outvoted = 0;
 	for (q : 0 .. BLOCS - 1) {
 		agree = (has(me.live, q) -> having(live, q) :
 			answer & ~(having(listed, q) & ~having(struck, q)) & ~promised(q) & ~freshVoters & ~(rule(DURABLE_STRIKES) -> having(unsaved, q) : 0));
@@ -250,13 +253,15 @@ inline amend(who) {
 	entered = me.live & (me.struck & (rule(RESEAT_BY_VOTE) -> carried : ALL) |
 		~me.struck & (rule(ENTER_BY_VOTE) -> (has(whole, p) -> carried : 0) : ALL));
 	dropped = me.struck & ~me.live & (has(whole, p) -> (rule(DROP_BY_VOTE) -> carried : ALL) : DAYS * outvoted);
-	me.heardOf = (!has(whole, p) -> me.heardOf :
-		(unknown > 0 && (me.heardOf > 0 || (entered & ~me.counts) != 0) && rule(LISTS_REMEMBERED) -> longest : 0));
+	changed = entered & ~me.counts | (rule(DROPS_REMEMBER) -> dropped : 0);
 	me.fresh = me.fresh | (earlier != 0 -> entered & (~me.counts | me.struck) : 0);
 	for (q : 0 .. BLOCS - 1) { bloc[q].disowned = bloc[q].disowned | (has(NEWCOMERS & answer, q) -> dropped & ~bloc[q].listed : 0) }
 	me.listed = me.listed & ~dropped;
 	me.counts = (me.counts | entered) & ~dropped;
 	me.struck = me.struck & ~entered & ~dropped;
+	widen(dropped);
+	me.heardOf = (!has(whole, p) -> me.heardOf :
+		(unknown > 0 && (me.heardOf > 0 || changed != 0) && rule(LISTS_REMEMBERED) -> longest : 0));
 	/* It may also follow the rest of its table, if all of those are Whole and count just that table. */
 	ahead = one(p);
 	for (q : 0 .. BLOCS - 1) {
@@ -357,10 +362,19 @@ inline cut(side, isBridged) {
 #define mayRetire (has(whole | split, _pid) || (own.reach | dead) == ALL || !rule(NO_OTHERS_RUN))
 #define retirable (mayRetire && !has(dead, _pid) -> named : 0)
 
-/* The operators' word takes members out of a baseline with no level and no vote. */
+/*
+ * The operators' word takes members out of a baseline with no level and no vote. It waits while voters
+ * expect a member that the bloc does not list, if they and the silent may have seated that one.
+ */
 inline retire() {
+	p = _pid;
+	for (q : 0 .. BLOCS - 1) {
+		agree = having(listed, q) & (has(me.reach, q) -> ALL : (whole | split) & ~having(struck, q));
+		dropped = (!has(me.listed | dead, q) && agree != 0 && share((agree | ~me.reach) & me.counts, weight[me.counts]) &&
+			rule(MEET_THE_SEATED) -> 0 : dropped)
+	}
 	own.live = own.live & ~dropped; own.listed = own.listed & ~dropped;
-	own.counts = own.counts & ~dropped; own.struck = own.struck & ~dropped; own.heardOf = 0;
+	own.counts = own.counts & ~dropped; own.struck = own.struck & ~dropped; own.heardOf = (dropped -> 0 : own.heardOf);
 	printf("bloc %d retires %d\n", _pid, dropped)
 }
 

@@ -28,13 +28,16 @@ func (s *State) mayRecant() bool {
 	return len(s.disowned) > 0 && (s.short || len(s.disowned) == MaxMotions || slices.ContainsFunc(s.disowned, seated))
 }
 
-// noteLongerLists follows a Whole census. The members that a peer has just seated must not make it a
+// noteLongerLists follows a Whole census. The members that a peer has just seated or dropped must not make it a
 // majority that leaves out those whom its voters had seated, even if a cut then takes all of those voters.
 func (s *State) noteLongerLists(c *Census, now Time) {
 	heardOf := 0
-	justSeated := func(st seat) bool { return st.seatedAt == now.Running }
-	if !c.sparse && !c.borrows && (s.heardOf > 0 || slices.ContainsFunc(s.seats, justSeated)) {
-		heardOf = c.listedByMany()
+	justChanged := func(st seat) bool {
+		return st.seatedAt == now.Running || !st.listed && st.left.Running == now.Running
+	}
+	if !c.sparse && !c.borrows && (s.heardOf > 0 || slices.ContainsFunc(s.seats, justChanged)) {
+		listed, _ := s.listed()
+		heardOf = c.listedByManyOver(listed)
 	}
 	if heardOf != s.heardOf {
 		s.heardOf = heardOf

@@ -105,11 +105,13 @@ type Word struct {
 	Borrowed bool     `cbor:"3,keyasint,omitzero"`
 	// Complete says that it names some members, and misses no others.
 	Complete bool `cbor:"4,keyasint,omitzero"`
+	// Expects has a motion to seat each member that it lists and has not given up, if its table holds the whole ring.
+	Expects []Motion `cbor:"5,keyasint,omitzero"`
 }
 
 // Word returns this peer's.
 func (s *State) Word(now Time) Word {
-	word, misses := Word{Arc: s.arc, Borrowed: s.Borrows()}, false
+	word, misses := Word{Arc: s.arc, Borrowed: s.Borrows(), Expects: s.expected(now)}, false
 	for i := range s.seats {
 		if st := &s.seats[i]; st.forGood {
 			word.Gone = append(word.Gone, st.ID)
@@ -149,7 +151,7 @@ func (s *State) MayRetire(alone bool, now Time) bool {
 // members that it has retired, who must leave the table.
 func (s *State) Retire(words map[peerid.ID]Word, now Time) (retired []Member) {
 	t := s.tallyWords(words, now)
-	if retired = s.carriedWords(&t, words, now); len(retired) == 0 {
+	if retired = s.carriedWords(&t, words, now); len(retired) == 0 || s.mayLackASeat(words) {
 		return nil
 	}
 	s.noteHoldings(slices.DeleteFunc(slices.Clone(retired), func(m Member) bool { return !s.find(m).live }))

@@ -8,11 +8,11 @@ import (
 	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
-func TestKnownBugARetirementBesideAnUnmetCrowdLeavesTwoSides(t *testing.T) {
+func TestKnownBugADaysEndBesideAnUnmetCrowdLeavesTwoSides(t *testing.T) {
 	requireSpin(t)
 	t.Parallel()
 	const file = "standing.pml"
-	bounds := []string{"WEIGHTS=30254545", "NEWCOMERS=8", "MORTAL=4", "SIDES=1002"}
+	bounds := []string{"WEIGHTS=45172532", "NEWCOMERS=8", "DAYS=1", "SIDES=1412"}
 	dir, report := verify(t, file, bounds, "-O0")
 	knownbug.Always(t, func() error {
 		if strings.Contains(report, "assertion violated") {

@@ -1,0 +1,26 @@
+# Retiring those who had met a crowd left two sides
+
+**Found by** `model/standing.pml`, with deaths and newcomers in one scenario.
+
+**How it showed.** Thirteen of twenty seat nine newcomers, and nine of the thirteen die. The seven who have not met the newcomers retire the dead, and a cut leaves them alone. They are whole with 7 of 11, and so are the others with 13 of 20. The code's own states did the same.
+
+**Cause.** Seating takes 62%, so that every majority has heard of the newcomer. That no longer holds once the witnesses are taken out of the baseline.
+
+**Fix.** A peer's word on the lost also names the members that it still expects. A retirement waits while some voters expect a member that the peer does not list, if they and the silent could have seated it. Tables are merged in every round, which ends the wait.
+
+Random weights then showed the same with witnesses that are dropped by a vote. So a peer remembers its voters' longer lists after a drop, as it did after seating somebody.
+
+**Not taken.** Remembering only the length of those lists at a retirement: the witnesses that are left can be under the 28% that are taken for liars.
+
+**Cost.** One optional field, of five bytes a member, while a retirement is under way. Earlier releases and sparse tables do not send it.
+If the unmet member is dead too, the operators of those who list it must name it. Where 62% are silent, one liar can hold up a retirement, as it already could by withholding its word. In a split that takes over 12%.
+
+**What is left.** The end of a split's day has the same flaw, at one of 23 random sets of weights. Members that have never met a crowd vote to drop it, which binds them to nothing. If the cut moves before their own day ends, they make the crowd's side whole while the droppers are still split.
+
+| Tried in the model | Outcome |
+|---|---|
+| The entering are dropped last | Fails where the droppers had seated the crowd. |
+| A majority of the old number until the peer is whole | Fails, since it is whole at once. |
+| All the struck are dropped together or not at all | Holds. But peers strike members one by one, so the code would have to wait for all the missing, and one nightly sleeper would keep a day from ever ending. Not built. |
+
+**Tests.** `TestARetirementWaitsForACrowdThatOthersMayHaveSeated`, `TestDroppingTheWitnessesOfACrowdMakesNoMajorityWithoutIt`, and the model's `MEET_THE_SEATED` and `DROPS_REMEMBER`. `TestKnownBugADaysEndBesideAnUnmetCrowdLeavesTwoSides` shows what is left.
