@@ -9,22 +9,22 @@ import (
 )
 
 // Linger returns once the network can bear this peer's stop, or will not be helped by waiting.
-func (o *Overlay) Linger(ctx context.Context, duties func() standing.Duties) {
+func (o *Overlay) Linger(ctx context.Context, duties func(context.Context) standing.Duties) {
 	since, deadline := o.clock.Now().UnixMilli(), time.Now().Add(standing.StopPatience)
 	announced := map[standing.Verdict]bool{}
 	lastCopies := false
 	// Once it has begun to wait, one round of late answers does not end that.
 	for last := standing.InVain; time.Now().Before(deadline); {
 		verdict := standing.InVain
-		if f := o.beginFarewell(since, duties(), standing.Split); f != nil {
+		if f := o.beginFarewell(since, duties(ctx), standing.CutOff); f != nil {
 			verdict = o.takeFarewell(ctx, f)
 			lastCopies = f.HasLastCopies()
 		}
 		if verdict == standing.Spared {
 			return
 		}
-		// Nor does a short cut end a wait for copies.
-		mayBeCut := lastCopies && announced[standing.Holding] && !o.mostAreStopping()
+		// Nor does a wait for copies end while the others find their levels again after a cut.
+		mayBeCut := lastCopies && (announced[standing.Holding] || announced[standing.Stranded]) && !o.mostAreStopping()
 		if verdict == standing.InVain && last == standing.InVain && !mayBeCut {
 			break
 		}
@@ -33,7 +33,7 @@ func (o *Overlay) Linger(ctx context.Context, duties func() standing.Duties) {
 		}
 		last, announced[verdict] = verdict, true
 		pause := o.patience()
-		if verdict == standing.Holding {
+		if verdict == standing.Holding || verdict == standing.Stranded {
 			pause, deadline = briskRound, time.Now().Add(standing.StopPatience)
 		}
 		if !async.Sleep(ctx, pause) {
@@ -41,13 +41,15 @@ func (o *Overlay) Linger(ctx context.Context, duties func() standing.Duties) {
 		}
 	}
 	if lastCopies {
-		o.log.Warn("this peer stops with one of the last copies of some posts, so keep its folder and start it again")
+		o.log.Warn("this peer may have one of the last copies of some posts, so keep its folder and start it again")
 	}
 }
 
 var reasonsToRunOn = map[standing.Verdict]string{
 	standing.Needed:  "other peers have just stopped, so this one runs on until the rest can spare it",
 	standing.Holding: "this peer has one of the last copies of some posts, so it runs on until others have copied them",
+	standing.Stranded: "this peer is cut off with one of the last copies of some posts, " +
+		"so it runs on until others can copy them; if you end it, keep its folder",
 }
 
 // SetFull says whether this peer lacks room for more entries, so that no stopping peer waits for it to copy.

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"context"
 	"slices"
+	"sync"
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -11,24 +13,71 @@ import (
 )
 
 // Duties returns what the others count on this peer for.
-func (r *Replica) Duties() standing.Duties {
+func (r *Replica) Duties(ctx context.Context) standing.Duties {
+	duties, doubtful := r.reportedDuties()
+	var asking sync.WaitGroup
+	for i := range doubtful {
+		c := &doubtful[i]
+		asking.Go(func() { c.whole = r.holdsAllOfOurs(ctx, c.holder, c.span) })
+	}
+	asking.Wait()
+	for _, c := range doubtful {
+		if c.whole {
+			duties.Copies[c.nth] = append(duties.Copies[c.nth], c.holder.ID)
+		}
+	}
+	return duties
+}
+
+// doubtfulCopy is a partner's, of the nth range of some duties. Its set may have re-formed without this peer's posts.
+type doubtfulCopy struct {
+	span
+	nth    int
+	holder peerid.Peer
+	whole  bool
+}
+
+func (r *Replica) reportedDuties() (duties standing.Duties, doubtful []doubtfulCopy) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	duties := standing.Duties{Sets: r.ownSets()}
+	duties.Sets = r.ownSets()
 	for _, s := range r.table.Load().stretches {
 		if !s.held() {
 			continue
 		}
-		// Only a lease shows that a copy is whole.
-		var holders []peerid.ID
+		var holders, reported []peerid.ID
 		for id, p := range r.partners {
-			if p.leasedOn(s.span) && !p.source.lying() {
+			switch {
+			case p.source.lying():
+				continue
+			case p.reportsAllOf(s.span, hasWholeCopy):
 				holders = append(holders, id)
+			case p.leasedOn(s.span):
+				doubtful = append(doubtful, doubtfulCopy{span: s.span, nth: len(duties.Copies), holder: p.peer})
+			}
+			if p.reportsAllOf(s.span, hadWholeCopy) {
+				reported = append(reported, id)
 			}
 		}
-		duties.Copies = append(duties.Copies, holders)
+		if duties.Copies = append(duties.Copies, holders); s.Active {
+			duties.Reported = append(duties.Reported, reported)
+		}
 	}
-	return duties
+	return duties, doubtful
+}
+
+func hasWholeCopy(s *wire.Stretch) bool { return s.Leased && hadWholeCopy(s) && !s.History.Partial() }
+
+func hadWholeCopy(s *wire.Stretch) bool { return hasFirstCopy(s) && len(s.History.Owed) == 0 }
+
+// holdsAllOfOurs has a replica compare a span with this peer's copy. Asking again follows up the same comparison.
+func (r *Replica) holdsAllOfOurs(ctx context.Context, replica peerid.Peer, s span) bool {
+	ctx, cancel := context.WithTimeout(ctx, max(pollTimeout, 6*r.Endpoint.TypicalRTT()))
+	defer cancel()
+	bring := wire.Bring{Span: s, Restoring: r.visits.wentOnAlone.Load()}
+	reply, err := wire.BringMethod.Call(ctx, r.Endpoint, replica, wire.Request[wire.Bring]{Body: bring})
+	return err == nil && reply.Serving && reply.Body.Done && len(reply.Body.Lacking) == 0 &&
+		len(reply.Set) > 0 && r.upToMember(s, reply.Set) == s
 }
 
 // Shortage is a range of which some replicas have no whole copy yet.
@@ -56,7 +105,7 @@ func (r *Replica) Shortage() (worst Shortage, found bool) {
 }
 
 // hasFirstCopy also holds while a replica waits a moment for its lease, under a new set or after a restart.
-func hasFirstCopy(s *wire.Stretch) bool { return s.Leased || s.History.Rooted }
+func hasFirstCopy(s *wire.Stretch) bool { return !s.Bare && (s.Leased || s.History.Rooted) }
 
 // ownSets returns the sets that this peer is in, and that it or a replica has yet to retire.
 func (r *Replica) ownSets() (own [][]peerid.Peer) {

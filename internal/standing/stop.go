@@ -48,6 +48,9 @@ type Duties struct {
 	Sets [][]peerid.Peer
 	// Copies has, for each range that it holds, the others that are known to hold all of it.
 	Copies [][]peerid.ID
+	// Reported is Copies by the others' last word, which a cut does not end as it does a lease.
+	// It lacks the ranges of which the peer has heard nothing in this run.
+	Reported [][]peerid.ID
 }
 
 // Farewell is a census by which a stopping peer finds out whether the others can spare it.
@@ -66,15 +69,24 @@ type Farewell struct {
 	stopping map[peerid.ID]bool
 	// earlier has the voters that have not spoken since the latest member came.
 	earlier map[peerid.ID]bool
+	// neighbours are the members that would tell this peer of their stops, and whether they have.
+	neighbours map[peerid.ID]bool
 }
 
-// BeginFarewell notes that the peer has been stopping since a Unix time in milliseconds, and asks the members of its sets first.
+// BeginFarewell notes that the peer has been stopping since a Unix time in milliseconds.
+// It asks its neighbours and the members of its sets first.
 func (s *State) BeginFarewell(since int64, duties Duties, now Time, rng *rand.Rand) *Farewell {
 	s.stopping = since
 	listed, _ := s.listed()
 	counted, _ := s.size()
 	c := &Census{began: now, lead: doubtLead, sparse: s.arc.From != s.arc.To, listed: listed, counted: counted, sketch: s.sketch()}
-	s.draw(c, slices.Concat(duties.Sets...), fullSample, rng)
+	first, neighbours := slices.Concat(duties.Sets...), map[peerid.ID]bool{}
+	for st := range s.within(s.around(s.self.Pos, quickSample/2)) {
+		if st.listed && st.ID != s.self.ID {
+			first, neighbours[st.ID] = append(first, st.Peer), neighbours[st.ID] || st.hasLeft()
+		}
+	}
+	s.draw(c, first, fullSample, rng)
 	own, members := cmp.Or(s.find(s.self), &seat{}), map[peerid.ID]bool{}
 	for i := range c.voters {
 		// A newcomer has just seated everyone, and knows only of those who came after it that they are new.
@@ -91,6 +103,7 @@ func (s *State) BeginFarewell(since int64, duties Duties, now Time, rng *rand.Ra
 	return &Farewell{
 		Census: c, self: s.self, since: since, level: level, duties: duties, members: members,
 		peak: s.peak.with(s.live(), now).members, stopping: map[peerid.ID]bool{}, earlier: s.quietSinceLatestCame(),
+		neighbours: neighbours,
 	}
 }
 
@@ -99,6 +112,11 @@ func (s *State) NoteFarewell(of Member, now Time) {
 	if st := s.find(of); st != nil {
 		st.farewellAt = now.Elapsed
 	}
+}
+
+// hasLeft reports whether the member's silence is explained. One that waits to stop says farewell again and again.
+func (st *seat) hasLeft() bool {
+	return st.forGood || st.farewellAt != 0 && st.seenAt-st.farewellAt < Term
 }
 
 // MostAreStopping reports whether this peer and those that have lately said farewell leave no majority.
@@ -156,6 +174,8 @@ const (
 	InVain
 	// Holding says that it has one of a range's last copies, which members that stay can take over.
 	Holding
+	// Stranded says that it has such a copy, and is cut off from members that may be running.
+	Stranded
 )
 
 // Decided reports whether a sample shows the peer spared. In a small network any one voter may have more to say.
@@ -169,6 +189,8 @@ func (f *Farewell) Verdict() Verdict {
 	switch {
 	case f.mustHandOn():
 		return Holding
+	case f.stranded():
+		return Stranded
 	case f.level != Whole || !f.members[f.self.ID]:
 		return InVain
 	}
@@ -207,6 +229,26 @@ func (f *Farewell) mustHandOn() bool {
 			return f.stays(v) && f.members[v.ID] && v.Level != CutOff && !v.Full && !slices.Contains(holders, v.ID)
 		}
 		return f.outlasting(holders) < needed && f.others(takes) > 0
+	})
+}
+
+// stranded tells a cut from a network that has stopped, whose members have said farewell before they fell silent.
+// In a cut the silent are taken to run on, with the copies that they last reported.
+func (f *Farewell) stranded() bool {
+	heard := f.Heard()
+	var silent []peerid.ID
+	for id, left := range f.neighbours {
+		if !left && !f.stopping[id] && !slices.ContainsFunc(heard, func(p peerid.Peer) bool { return p.ID == id }) {
+			silent = append(silent, id)
+		}
+	}
+	isCut := judge(f.running(), f.asked) == CutOff && reaches(manyShare, len(silent), len(f.neighbours)+1)
+	return isCut && slices.ContainsFunc(f.duties.Reported, func(holders []peerid.ID) bool {
+		beyond := 0
+		for _, id := range silent {
+			beyond += btoi(slices.Contains(holders, id))
+		}
+		return f.outlasting(holders)+beyond < ring.Quorum && beyond < len(silent)
 	})
 }
 

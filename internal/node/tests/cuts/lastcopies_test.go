@@ -71,3 +71,33 @@ func TestACutDoesNotEndAWaitWithLastCopies(t *testing.T) {
 		shutDown(c.World, holders, true)
 	})
 }
+
+func TestHoldersThatAreStoppedDuringACutWaitForItsEnd(t *testing.T) {
+	OverDays(t, 16, 0, func(_ *testing.T, c *Calendar) {
+		ranked := c.RankedAt("ferry")
+		post := c.Save(ranked[15], api.Draft{Text: "ferry"})
+		time.Sleep(30 * time.Second)
+		time.AfterFunc(3*time.Minute, c.CutOff(ranked[:7]))
+		time.Sleep(time.Minute)
+		if took := shutDown(c.World, ranked[:7], false); took < 2*time.Minute {
+			c.T.Fatalf("all had stopped after %v", took)
+		}
+		time.Sleep(time.Minute)
+		c.Expect("ferry", post)
+	})
+}
+
+func TestAPeerThatIsCutOffWithNoLastCopyStopsAtOnce(t *testing.T) {
+	for _, size := range []int{3, 12} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			InWorld(t, size, 1000, func(t *testing.T, w *World) {
+				time.Sleep(30 * time.Second)
+				Offline(w.Peers[1], true)
+				time.Sleep(time.Minute)
+				if took := shutDown(w, w.Peers[1:2], false); took > 5*time.Second {
+					t.Errorf("it took %v to stop", took)
+				}
+			})
+		})
+	}
+}
