@@ -1,7 +1,6 @@
 package load_test
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -32,12 +31,13 @@ func TestAPeerShedsTheSearchesThatItCannotAnswer(t *testing.T) {
 			for i := range rate * seconds {
 				time.Sleep(time.Second / time.Duration(rate))
 				searches.Go(func() {
+					began := time.Now()
 					answer, err := gateway.Search(w.Ctx, api.Request{Query: fmt.Sprint("word", i%words)})
-					switch busy, _ := errors.AsType[*api.BusyError](err); {
-					case busy != nil && busy.RetryAfter > 0 && errors.Is(err, api.ErrUnavailable):
-						refusals.Add(1)
+					switch {
 					case err != nil:
 						t.Error(err)
+					case answer.Partial && time.Since(began) == 0:
+						refusals.Add(1)
 					case !answer.Partial && len(answer.Results) == 1:
 						wholes.Add(1)
 					}
