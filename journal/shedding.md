@@ -1,5 +1,7 @@
 # A peer that is asked for too many searches
 
+The refusals below have become [flagged answers](bug-busy-peer-refuses-searches.md).
+
 ## The problem
 
 Five peers on loopback, each with 800 kbit/s, can answer about 160 searches a second through one of them. Asked for 1,000, that one gave 42 whole answers a second

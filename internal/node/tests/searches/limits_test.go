@@ -1,15 +1,14 @@
 package searches_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/text"
 )
@@ -32,14 +31,35 @@ func TestSixteenWordsAreSearchedAmongAThousandAuthors(t *testing.T) {
 	})
 }
 
-func TestKnownBugABusyPeerRefusesSearches(t *testing.T) {
+func TestABusyPeerAnswersEveryRead(t *testing.T) {
 	InWorld(t, 5, 1000, func(t *testing.T, w *World) {
-		phone, errs := w.Phone(), make([]error, 257)
-		var searches sync.WaitGroup
-		for i := range errs {
-			searches.Go(func() { _, errs[i] = phone.Search(w.Ctx, api.Request{Query: "storm"}) })
+		post := Must(w.Peers[0].Publish(w.Ctx, api.Draft{Text: "storm"}))
+		ana := Must(w.Peers[0].SetProfile(w.Ctx, api.ProfileDraft{Username: "ana"}))
+		phone := w.Phone()
+		time.Sleep(Due)
+		var reads sync.WaitGroup
+		var flagged atomic.Int32
+		for range 200 {
+			reads.Go(func() { flagged.Add(flagsOf(t, Must(phone.Search(w.Ctx, api.Request{Query: "storm"})))) })
+			reads.Go(func() { flagged.Add(flagsOf(t, Must(phone.Search(w.Ctx, api.Request{Query: "from:@ana"})))) })
+			reads.Go(func() { flagged.Add(flagsOf(t, Must(phone.People(w.Ctx, api.Request{Query: "ana"})))) })
+			reads.Go(func() { flagged.Add(flagsOf(t, Must(phone.Profile(w.Ctx, ana.Key)))) })
+			reads.Go(func() { flagged.Add(flagsOf(t, Must(phone.Post(w.Ctx, post.ID)))) })
 		}
-		searches.Wait()
-		knownbug.Always(t, func() error { return errors.Join(errs...) })
+		if reads.Wait(); flagged.Load() == 0 {
+			t.Error("the peer was never busy")
+		}
 	})
+}
+
+// flagsOf requires an answer to have its one result, or to name the shards that it misses.
+func flagsOf[T any](t *testing.T, answer api.Answer[T]) int32 {
+	t.Helper()
+	if answer.Partial && len(answer.Shards) > 0 {
+		return 1
+	}
+	if len(answer.Results) != 1 {
+		t.Errorf("%+v", answer)
+	}
+	return 0
 }
