@@ -1,6 +1,7 @@
 package search
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 )
@@ -272,6 +274,29 @@ func TestAStreamThatFellBehindReportsTheDeletesOfWhatItGave(t *testing.T) {
 	s.expect(1, "384-903, skipped from ever to 995, current since 995")
 	s.tombstones = append(s.tombstones, s.numbered(2))
 	s.expect(10, "deleted 2")
+}
+
+func TestKnownBugAStreamWithRelaysMissesTheDeletesOfOlderPosts(t *testing.T) {
+	s := newStage(t)
+	s.relayed = true
+	for range 30 {
+		s.post(5, 0, time.Second/5)
+		s.step()
+	}
+	s.tombstones = append(s.tombstones, s.numbered(2))
+	reportsIt := func() error {
+		for range 60 {
+			if slices.ContainsFunc(s.step().events, func(e api.Event) bool { return e.Kind == api.EventDeleted }) {
+				return nil
+			}
+		}
+		return errors.New("a minute has passed without the delete")
+	}
+	knownbug.Always(t, reportsIt)
+	s.relayed = false
+	if err := reportsIt(); err != nil {
+		t.Errorf("after the relays have gone, %v", err)
+	}
 }
 
 func TestAStreamOpensWithAFullPageThoughItsReadsAreShort(t *testing.T) {
