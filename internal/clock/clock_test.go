@@ -24,7 +24,7 @@ func newDevice(off time.Duration) *device {
 
 func (d *device) hear(offsets ...time.Duration) {
 	for i, off := range offsets {
-		d.Observe([32]byte{byte(i)}, whole, time.Now().Add(off), 0)
+		d.Observe([32]byte{byte(i)}, whole, time.Now().Add(off), 0, 0)
 	}
 }
 
@@ -48,6 +48,26 @@ func TestNowFollowsTheMedian(t *testing.T) {
 			d.hear(c.peers...)
 			if got := time.Until(d.Now()); got != c.want {
 				t.Errorf("%s: off by %v, want %v", c.name, got, c.want)
+			}
+		})
+	}
+}
+
+func TestDelaysMoveNoRightClock(t *testing.T) {
+	const s = time.Second
+	for name, c := range map[string]struct{ own, there, back, usual time.Duration }{
+		"late replies":                {back: 3 * s, usual: s / 2},
+		"a full downlink":             {back: 3 * s, usual: 3 * s},
+		"a full uplink":               {there: 3 * s, usual: 3 * s},
+		"a wrong clock on a far link": {own: 3 * s, there: s, back: s, usual: 2 * s},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDevice(c.own)
+			for peer := range byte(5) {
+				d.Observe([32]byte{peer}, whole, time.Now().Add(-c.back), c.usual, c.there+c.back)
+			}
+			if off := time.Until(d.Now()); off != 0 {
+				t.Errorf("%s: the network's time is off by %v", name, off)
 			}
 		})
 	}
@@ -136,7 +156,7 @@ func TestPeersThatHaveLeftLoseTheirSay(t *testing.T) {
 				for visitor := range 20 {
 					for round := range 5 {
 						if d.hear(make([]time.Duration, fellows)...); round == 0 {
-							d.Observe([32]byte{1: byte(1 + visitor)}, whole, time.Now().Add(-time.Duration(1+visitor)*10*time.Minute), 0)
+							d.Observe([32]byte{1: byte(1 + visitor)}, whole, time.Now().Add(-time.Duration(1+visitor)*10*time.Minute), 0, 0)
 							d.GiveUp([32]byte{1: byte(1 + visitor)})
 						}
 						if off := time.Until(d.Now()); off != 0 {
