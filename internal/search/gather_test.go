@@ -31,7 +31,7 @@ var update = flag.Bool("update", false, "rewrite the indented lines of the trans
 // TestTranscripts plays the reads in testdata/reads. Peers are numbers, and times are in milliseconds.
 // Indented lines are what the reader does, and the others what happens to it:
 //
-//	read TYPICAL [strained] [long] [given|rumoured=LIST] [proofs] [ticket]   begins one, with that round trip
+//	read TYPICAL [strained] [long] [given|rumoured|held=LIST] [proofs] [ticket]   begins one, with that round trip
 //	AT route CONTACT [LIST] [relays=LIST] [reach] [shielded] [later] [earlier]   its clock is so by 15 s
 //	AT route CONTACT LIST started|stalls           it has started the read, and promises letters in 50 ms or 5 s
 //	AT routes                                      four contacts name the peers 1 to 7
@@ -153,6 +153,7 @@ func (p *player) begin(typical time.Duration) {
 		s.want = api.MaxLimit
 	}
 	s.relays, s.proofs = len(s.given) == 0, p.has("proofs")
+	s.relayed.noteHolders(s.home, p.list("held"))
 	plan := s.planRead(p.link, &source{shard: s.home, high: shard.Top(), first: true}, posting.ID{}, 0, true)
 	if p.has("ticket") {
 		plan.ahead = &ahead.Read{}

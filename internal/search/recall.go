@@ -63,13 +63,21 @@ type heldBy struct {
 
 // HoldersOf returns those whose votes count for a home. A ballot has one to spare, so they may be a little out of date.
 func (r *Reader) HoldersOf(ctx context.Context, home shard.Shard) lease.Set {
-	const keptFor = 20 * time.Second
-	if last, ok := r.relayed.holders.Get(home); ok && hot.Age(last.at) < keptFor {
-		return last.holders
+	if holders := r.relayed.lastHolders(home); holders != nil {
+		return holders
 	}
 	holders := r.LookUpHolders(ctx, home.Home)
 	r.relayed.noteHolders(home, holders)
 	return holders
+}
+
+// lastHolders returns those that four contacts have lately named, if any.
+func (c recall) lastHolders(home shard.Shard) lease.Set {
+	const keptFor = 20 * time.Second
+	if last, ok := c.holders.Get(home); ok && hot.Age(last.at) < keptFor {
+		return last.holders
+	}
+	return nil
 }
 
 func (c recall) noteHolders(home shard.Shard, holders lease.Set) {

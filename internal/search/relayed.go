@@ -118,7 +118,7 @@ func (g *gather) proven(a pageAnswer) (hot.Page, bool) {
 			Read: &g.read, Matcher: g.pool.matcher, Wanted: g.wanted, Asked: a.Asked, Now: g.Now,
 			NetworkNow: now.Add(g.knownLag()),
 		}
-		if signed, ok := receipt.Signed(page, &a.Body, append(g.Holders(), g.holders...)); ok {
+		if signed, ok := receipt.Signed(page, &a.Body, slices.Concat(g.Holders(), g.holders, g.voters)); ok {
 			return signed, true
 		}
 	}
