@@ -15,8 +15,8 @@ const (
 	lease = time.Hour
 	// renewEvery is far more often, because a router forgets its mappings when it restarts.
 	renewEvery = 2 * time.Minute
-	// The pause after a failure doubles from firstPause to mostPause.
-	firstPause, mostPause = time.Second, 30 * time.Minute
+	// The pause after a failure doubles from firstPause to renewEvery. Nothing tells us that a router is back.
+	firstPause = time.Second
 	// removalTime bounds the removal, which holds up a stop.
 	removalTime = time.Second
 )
@@ -70,7 +70,7 @@ func (m *mapping) keep(ctx context.Context) {
 			m.Mapped(m.Outer)
 		} else {
 			m.Log.Debug("no router maps the port", "err", err)
-			retry = min(2*retry, mostPause)
+			retry = min(2*retry, renewEvery)
 			m.Mapped(0)
 		}
 		select {

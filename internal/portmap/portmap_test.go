@@ -138,3 +138,17 @@ func TestAStopAfterAFailedRenewalRemovesTheMapping(t *testing.T) {
 		told:  []uint16{8000, 0},
 	}.check(t)
 }
+
+func TestAMappingIsBackWithinTwoMinutesOfALongOutage(t *testing.T) {
+	const back = 40 * time.Minute
+	story{
+		change: func(h *home, at time.Duration) {
+			if at > 0 && at < back {
+				h.grants = 0
+			}
+		},
+		stops: back + renewEvery,
+		asked: []string{firstRequest, "40m7s: 8000 to 10.0.0.2 for 3600", "42m0s: 0 to 10.0.0.2 for 0"},
+		told:  []uint16{8000, 0, 8000},
+	}.check(t)
+}
