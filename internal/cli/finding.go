@@ -30,7 +30,11 @@ var (
 
 func findPeer(ctx context.Context, dir, address string, notes io.Writer) (*httpapi.Client, error) {
 	if address != "" {
-		return peerAt(dir, address)
+		peer, err := peerAt(dir, address)
+		if err != nil {
+			return nil, err
+		}
+		return ifAnswering(ctx, peer)
 	}
 	if dir == "" {
 		dir = os.Getenv(dirVariable)
@@ -86,9 +90,15 @@ func probe(ctx context.Context, dir string) (*httpapi.Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	return ifAnswering(ctx, peer)
+}
+
+// ifAnswering returns peer if it answers in time, and otherwise closes it.
+func ifAnswering(ctx context.Context, peer *httpapi.Client) (*httpapi.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	if _, err = peer.Status(ctx); errors.Is(err, context.DeadlineExceeded) {
+	_, err := peer.Status(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
 		err = api.Errorf(errors.Join(httpapi.ErrUnreachable, errStalled), "%v at %s within %v", httpapi.ErrUnreachable, peer.Address(), probeTimeout)
 	}
 	if err != nil {
