@@ -6,14 +6,16 @@
 
 **Cause.** Seating takes 62%, so that every majority has heard of the newcomer. That no longer holds once the witnesses are taken out of the baseline.
 
-**Fix.** A peer's word on the lost also names the members that it still expects. A retirement waits while some voters expect a member that the peer does not list, if they and the silent could have seated it. Tables are merged in every round, which ends the wait.
+**Fix.** A peer's word on the lost also names the members that it still expects. A retirement waits while some voters expect a member that the peer does not list, if they and the silent could have seated it. A merge of tables ends the wait. A peer that is cut off retires them at once, and gives up its baseline.
 
 Random weights then showed the same with witnesses that are dropped by a vote. So a peer remembers its voters' longer lists after a drop, as it did after seating somebody.
+
+**What failed.** At first a peer that was cut off waited too. Ten of 1,200 random stories then never saved again: an evicted member needs a level to enter a table, and nobody had one.
 
 **Not taken.** Remembering only the length of those lists at a retirement: the witnesses that are left can be under the 28% that are taken for liars.
 
 **Cost.** One optional field, of five bytes a member, while a retirement is under way. Earlier releases and sparse tables do not send it.
-If the unmet member is dead too, the operators of those who list it must name it. Where 62% are silent, one liar can hold up a retirement, as it already could by withholding its word. In a split that takes over 12%.
+If the unmet member is dead too, the operators of those who list it must name it. Where 62% are silent, one liar can make the others give up their baselines, so that they have to start again. It could already hold them up by withholding its word. In a split it takes over 12% to hold up a retirement.
 
 **What is left.** The end of a split's day has the same flaw, at one of 23 random sets of weights. Members that have never met a crowd vote to drop it, which binds them to nothing. If the cut moves before their own day ends, they make the crowd's side whole while the droppers are still split.
 

@@ -1,14 +1,21 @@
-# Eleven survivors of a young twenty stay cut off
+# Eleven survivors of a young twenty stayed cut off
 
-Not fixed.
+Fixed where several of them had seated the rest.
 
 **Found by** a model-run review of a test that had been given a sleep.
 
-**How it shows.** On the standing's states alone, nine of twenty were lost at each even age from 2 to 20 s, with four seeds each. Survivors were cut off two minutes later in 18 of the 24 runs from 4 to 14 s, and in none of the others.
+**How it showed.** On the standing's states alone, nine of twenty were lost at each even age from 2 to 20 s, with four seeds each. Survivors were cut off two minutes later in 18 of the 24 runs from 4 to 14 s. Whole peers failed with 11 of 30 seeds.
 
-**Causes.** Up to 8 s the founder has seated few or none, and the rest borrow. It cannot know that the silent have not been seated elsewhere.
-From then on it is mostly one survivor that has yet to seat one other. That vote does not count for it, so it is not backed, and its own vote is then lacking for the other ten. Only a whole peer seats anybody.
+**Causes.** Mostly one survivor had yet to seat one other. That vote did not count for it, so it was not backed, and its own vote was then lacking for the other ten. Only a whole peer seated anybody.
+Up to 8 s the founder has seated few or none, and the rest borrow.
 
-**Not tried.** Letting a peer seat its whole list once most of its baseline count exactly that list. It would not help the first kind.
+**Fix.** A seat shows that a whole share had met the member, so others may copy it. Voters say whether they have seated the subject of a motion, in a bit that was unused there. A peer that hears from half of its baseline copies what over 28% of those say.
+It copies only a first seat: stale voters would otherwise undo its vote to drop a member.
 
-**Test.** `TestKnownBugElevenSurvivorsOfAYoungTwentyAreCutOff`.
+**What failed.** Asking for 28% of the whole baseline left 2 of 30 seeds, and would let that many liars make an island whole.
+
+**Cost.** A peer that is not whole now puts motions about the entering. Earlier releases do not set the bit.
+
+**What is left.** 9 of the 24 runs, all up to 8 s, and 1 of 40 seeds of whole peers. There are too few seats to copy, and the founder cannot know that the silent have not been seated elsewhere. A peer that has restarted copies no seats for those whom it already listed, nor does one with a baseline of over 128.
+
+**Tests.** `TestABareMajorityCopiesTheSeatsThatSomeLack`, `TestElevenSurvivorsOfAYoungTwentyFindTheirMajority`, and the model's `COPY_A_SEAT`. `TestKnownBugElevenOfTwentyAreCutOffIfFewWereSeated` shows what is left.

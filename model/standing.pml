@@ -46,6 +46,7 @@
 #define SPLIT_IS_STUCK  29
 #define MEET_THE_SEATED 30
 #define DROPS_REMEMBER  31
+#define COPY_A_SEAT     32
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -60,6 +61,9 @@
 #endif
 #ifndef JOINERS
 #define JOINERS 0   /* more that have, and that enrol as returners do */
+#endif
+#ifndef COPIED
+#define COPIED 0    /* those of both whose seats a bloc may copy from its voters */
 #endif
 #ifndef HEALS
 #define HEALS 0     /* 1 checks, in every state, what a heal would lead to */
@@ -121,6 +125,7 @@ typedef Bloc {
 	unsigned struck : 5;
 	unsigned fresh : 5;  /* seated since the earlier census, and so within a Term */
 	unsigned disowned : 5; /* those that were dropped with its vote as a newcomer */
+	unsigned evicted : 5;  /* those of COPIED that its table has lost before */
 	unsigned later : 5;    /* the joiners that have enrolled since it was last Whole */
 	byte heardOf;          /* the longer list that its voters had when it last changed its baseline, or 0 */
 	unsigned unsaved : 5 /* strikes that a restart would undo */
@@ -234,6 +239,7 @@ inline survey() {
 /* A table takes in all evictions and admissions at once. A borrower seats all of its table without a vote. */
 inline follow(who) {
 	p = who;
+	me.evicted = me.evicted | me.live & ~me.reach & COPIED;
 	me.live = me.reach; me.listed = me.listed | me.live;
 	me.counts = me.counts | (has(borrowing, p) -> me.live : 0);
 	me.struck = me.struck & ~(has(returning, p) -> me.live : 0);
@@ -255,7 +261,7 @@ inline amend(who) {
 	dropped = me.struck & ~me.live & (has(whole, p) -> (rule(DROP_BY_VOTE) -> carried : ALL) : DAYS * outvoted);
 	changed = entered & ~me.counts | (rule(DROPS_REMEMBER) -> dropped : 0);
 	me.fresh = me.fresh | (earlier != 0 -> entered & (~me.counts | me.struck) : 0);
-	for (q : 0 .. BLOCS - 1) { bloc[q].disowned = bloc[q].disowned | (has(NEWCOMERS & answer, q) -> dropped & ~bloc[q].listed : 0) }
+	for (q : 0 .. BLOCS - 1) { bloc[q].disowned = bloc[q].disowned | (has((NEWCOMERS | JOINERS & returning) & answer, q) -> dropped & (~bloc[q].listed | bloc[q].struck) : 0) }
 	me.listed = me.listed & ~dropped;
 	me.counts = (me.counts | entered) & ~dropped;
 	me.struck = me.struck & ~entered & ~dropped;
@@ -273,6 +279,22 @@ inline amend(who) {
 	me.struck = me.struck | stricken;
 	me.unsaved = (me.unsaved | RESTARTS * stricken) & me.struck;
 	printf("bloc %d lists %d, counts %d and has struck %d\n", p, me.listed, me.counts, me.struck)
+}
+
+#define unseated(b) (bloc[b].live & ~bloc[b].counts & COPIED & ~bloc[b].evicted)
+
+/* With half of its baseline, a bloc seats those whom over 28% of that side have, unless it has evicted them before. */
+inline learn(who) {
+	p = who; widen(0); entered = 0;
+	for (q : 0 .. BLOCS - 1) {
+		agree = me.counts & unstruck & ~borrowing & having(live, q) & (rule(COPY_A_SEAT) -> having(counts, q) & ~having(struck, q) : ALL);
+		entered = entered | (has(unseated(p), q) && 2 * weight[me.counts & unstruck] >= weight[me.counts] &&
+			100 * weight[agree] > 28 * weight[me.counts & unstruck]) << q
+	}
+	me.heardOf = (entered != 0 && unknown > 0 && longest > me.heardOf -> longest : me.heardOf);
+	me.fresh = me.fresh | (earlier != 0 -> entered : 0);
+	me.counts = me.counts | entered;
+	printf("bloc %d copies the seats of %d\n", p, entered)
 }
 
 /* A borrower with a Whole lender strikes all that it has evicted, and drops them by the votes of those who answer. */
@@ -294,7 +316,7 @@ inline enrol(who) {
 	}
 	agree = agree & answer & having(counts, p) & having(live, p) & ~having(struck, p);
 	returning = returning & ~((has(ripe, p) && 2 * weight[agree] > weight[answer]) << p);
-	yielded = yielded & returning;
+	yielded = yielded & returning; me.disowned = me.disowned * has(returning, p);
 	for (q : 0 .. BLOCS - 1) { bloc[q].later = bloc[q].later | JOINERS & one(p) & ~returning }
 	printf("blocs %d still borrow\n", returning)
 }
@@ -363,17 +385,19 @@ inline cut(side, isBridged) {
 #define retirable (mayRetire && !has(dead, _pid) -> named : 0)
 
 /*
- * The operators' word takes members out of a baseline with no level and no vote. It waits while voters
- * expect a member that the bloc does not list, if they and the silent may have seated that one.
+ * The operators' word takes members out of a baseline with no level and no vote. Voters may expect a member that
+ * the bloc does not list, and may with the silent have seated it. The bloc then waits, or gives up its baseline if it has no level.
  */
 inline retire() {
-	p = _pid;
+	p = _pid; ahead = 0;
 	for (q : 0 .. BLOCS - 1) {
 		agree = having(listed, q) & (has(me.reach, q) -> ALL : (whole | split) & ~having(struck, q));
-		dropped = (!has(me.listed | dead, q) && agree != 0 && share((agree | ~me.reach) & me.counts, weight[me.counts]) &&
-			rule(MEET_THE_SEATED) -> 0 : dropped)
+		ahead = ahead || !has(me.listed | dead, q) && agree != 0 && share((agree | ~me.reach) & me.counts, weight[me.counts]) &&
+			rule(MEET_THE_SEATED)
 	}
-	own.live = own.live & ~dropped; own.listed = own.listed & ~dropped;
+	dropped = (ahead && has(whole | split, p) -> 0 : dropped);
+	returning = returning | (ahead && !has(whole | split | borrowing, p)) << p;
+	own.evicted = own.evicted | dropped & COPIED; own.live = own.live & ~dropped; own.listed = own.listed & ~dropped;
 	own.counts = own.counts & ~dropped; own.struck = own.struck & ~dropped; own.heardOf = (dropped -> 0 : own.heardOf);
 	printf("bloc %d retires %d\n", _pid, dropped)
 }
@@ -382,6 +406,7 @@ active [BLOCS] proctype peers() {
 end:	do
 	:: d_step { own.live != own.reach -> follow(_pid); survey(); skip }
 	:: d_step { has(whole | split, _pid) && (own.live != own.counts || own.live != own.listed || own.struck != 0 || own.heardOf > 0) -> amend(_pid); survey(); skip }
+	:: d_step { !has(whole | borrowing, _pid) && unseated(_pid) != 0 -> learn(_pid); survey(); skip }
 #if JOINERS > 0
 	:: d_step { mayYield(_pid) -> yield(_pid); survey(); skip }
 #endif

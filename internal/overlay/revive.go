@@ -90,7 +90,7 @@ func (o *Overlay) past() Past {
 	past := Past{
 		Status: o.status(), Stuck: true, Addr: o.self.Addr, Adopted: r.adopted,
 		Blank:    !o.table.loaded || r.adopted > 0,
-		Retiring: len(r.retired) > 0 && !o.footing.state.Borrows(),
+		Retiring: o.footing.state.HasYetToRetire(r.retired),
 	}
 	for _, p := range o.acquaintances() {
 		if !slices.Contains(r.retired, p.ID) {

@@ -62,9 +62,14 @@ func (c *Census) leftBehind() bool {
 	// A short peer can never catch up by itself, so it does not wait for those who are left behind with it.
 	whole := c.others(func(v *voter) bool { return c.canLend(v) && v.Level == Whole })
 	stranded := c.short() && c.lately != Whole && 2*whole > enrolled
-	// Nor can one that is cut off though all answer. A single Whole voter rules out a revival, and so must do as a lender.
-	stranded = stranded || c.lately == CutOff && whole > 0 && c.allAnswered()
+	stranded = stranded || c.lately == CutOff && c.oneLenderWillDo()
 	return c.over && !c.sparse && (ahead > 0 && 10*ahead >= 9*enrolled || stranded)
+}
+
+// oneLenderWillDo reports whether all have answered, and some voter is Whole on a baseline of its own.
+// That one rules out a revival, so it must do as a lender, however many are cut off.
+func (c *Census) oneLenderWillDo() bool {
+	return !c.sparse && c.others(func(v *voter) bool { return v.enrolled() && v.Level == Whole }) > 0 && c.allAnswered()
 }
 
 // mayBorrow reports whether the peer's own baseline is no use. It gives that up only to one that has a
@@ -110,8 +115,9 @@ func (c *Census) lent() (level Level, left time.Duration) {
 	whole := lends(Whole)
 	// Borrowers must not keep each other Split once those whose own baselines showed it are Whole.
 	split := c.others(func(v *voter) bool { return v.Level == Split && !v.Borrowed })
+	cutOff := c.others(func(v *voter) bool { return v.enrolled() && v.Level == CutOff })
 	switch standing := whole + lends(Split); {
-	case standing == 0 || 2*standing < c.others(func(v *voter) bool { return v.enrolled() && v.Level == CutOff }):
+	case standing == 0 || 2*standing < cutOff && !c.oneLenderWillDo():
 		return CutOff, 0
 	case whole > 0 && reaches(100-manyShare, whole, whole+split):
 		level = Whole

@@ -151,11 +151,12 @@ func (s *State) MayRetire(alone bool, now Time) bool {
 // members that it has retired, who must leave the table.
 func (s *State) Retire(words map[peerid.ID]Word, now Time) (retired []Member) {
 	t := s.tallyWords(words, now)
-	if retired = s.carriedWords(&t, words, now); len(retired) == 0 || s.mayLackASeat(words) {
+	level, _ := s.At(now.Elapsed)
+	behind := s.mayLackASeat(words)
+	if retired = s.carriedWords(&t, words, now); len(retired) == 0 || behind && level != CutOff {
 		return nil
 	}
 	s.noteHoldings(slices.DeleteFunc(slices.Clone(retired), func(m Member) bool { return !s.find(m).live }))
-	level, _ := s.At(now.Elapsed)
 	for _, m := range retired {
 		st := s.find(m)
 		if dayIsOver := s.found != CutOff && !st.live && st.longGone(now); !dayIsOver {
@@ -170,6 +171,9 @@ func (s *State) Retire(words map[peerid.ID]Word, now Time) (retired []Member) {
 	if t.silent == 0 && !slices.ContainsFunc(t.words, func(w Word) bool { return !w.Borrowed }) {
 		s.Lapse() // nobody is left to lend, so the table becomes a baseline
 		s.enrol(now.Unix)
+	} else if behind && !s.Borrows() {
+		s.enrol(0) // it could wait for good, since the unmet may need a level to enter its table
+		s.returning = true
 	}
 	s.saveSoon()
 	return retired

@@ -45,6 +45,12 @@ type Past struct {
 	Known    []peerid.Peer
 }
 
+// HasYetToRetire gives Past.Retiring. A retirement that is over may have left the peer stuck all the same.
+func (s *State) HasYetToRetire(named []peerid.ID) bool {
+	waits := func(st seat) bool { return st.listed && slices.Contains(named, st.ID) }
+	return !s.Borrows() && slices.ContainsFunc(s.seats, waits)
+}
+
 // Agrees reports whether two answers of one peer allow the same.
 func (p Past) Agrees(other Past) bool {
 	return p.From == other.From && p.Blank == other.Blank && p.Adopted == other.Adopted

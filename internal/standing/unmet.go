@@ -25,7 +25,7 @@ func (s *State) expected(now Time) (members []Motion) {
 }
 
 // mayLackASeat reports whether voters expect a member that this peer does not list, and are a Whole share with the
-// silent. Tables are merged meanwhile, so a retirement waits only until the peer has met that member.
+// silent.
 func (s *State) mayLackASeat(words map[peerid.ID]Word) bool {
 	listed, expecting, silent := map[Motion]bool{move(enter, s.self.Pos): true}, map[Motion]int{}, 0
 	for m := range s.Voters() {

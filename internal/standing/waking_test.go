@@ -1,12 +1,8 @@
 package standing
 
 import (
-	"errors"
-	"slices"
 	"testing"
 	"time"
-
-	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 // Seventeen of 30 are left. One of them has yet to drop two earlier losses,
@@ -44,38 +40,13 @@ func TestSleepersThatWakeIntoANarrowSplitKeepTheirBaseline(t *testing.T) {
 }
 
 // Each sleeper wakes with the baseline that it had when it fell asleep, which is longer than the last one.
-// About one morning in twenty-five leaves all without a level, and needs a revival.
+// A lone member may then be Whole, and must lend to all the others.
 func TestSleepersThatWakeInAnyOrderBecomeOneNetwork(t *testing.T) {
-	for seed := range uint64(200) {
-		w := newWorld(t, 12, seed)
-		if w.sleepAndWakeInTurn(); w.revived {
-			w.run(time.Minute)
-		}
+	for seed := range 200 * *moreSeeds {
+		w := newWorld(t, 12, *firstSeed+seed)
+		w.sleepAndWakeInTurn()
 		w.expectOneNetwork()
 	}
-}
-
-// A lone member can stay Whole for a minute, with too few to lend, and the revival begins only then.
-func TestKnownBugSleepersCanTakeOver105SecondsToBecomeOneNetwork(t *testing.T) {
-	late := 0
-	for seed := range uint64(200) {
-		w := newWorld(t, 12, seed)
-		w.sleepAndWakeInTurn()
-		if slices.ContainsFunc(w.peers, func(p *peer) bool { return w.level(p) != Whole }) {
-			late++
-		} else {
-			w.expectOneNetwork()
-		}
-	}
-	if late > 1 {
-		t.Errorf("%d mornings are late", late)
-	}
-	knownbug.Always(t, func() error {
-		if late > 0 {
-			return errors.New("some peers are not whole 105 s after the last has woken")
-		}
-		return nil
-	})
 }
 
 func (w *world) sleepAndWakeInTurn() {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 func TestAYoungNetworkGoesOnWithoutItsFirstMembers(t *testing.T) {
@@ -20,6 +22,55 @@ func TestAYoungNetworkGoesOnWithoutItsFirstMembers(t *testing.T) {
 			})
 		}
 	}
+}
+
+// loseNineOfTwenty returns an error if some of the rest stay cut off.
+func loseNineOfTwenty(t *testing.T, age time.Duration, seed uint64) error {
+	w := foundWorld(t, 20, seed)
+	w.run(age)
+	nap(w.peers[11:], true)
+	w.run(time.Minute)
+	for _, p := range w.peers[:11] {
+		if w.level(p) == CutOff {
+			return fmt.Errorf("after a loss at %v with seed %d, %v is cut off", age, seed, p)
+		}
+	}
+	return nil
+}
+
+func TestABareMajorityCopiesTheSeatsThatSomeLack(t *testing.T) {
+	for age := 10 * time.Second; age <= 20*time.Second; age += briskRound {
+		for seed := range uint64(4) {
+			if err := loseNineOfTwenty(t, age, seed); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+}
+
+// Nobody has a seat to copy, and the silent may have been seated elsewhere.
+func TestKnownBugElevenOfTwentyAreCutOffIfFewWereSeated(t *testing.T) {
+	knownbug.Always(t, func() error { return loseNineOfTwenty(t, 8*time.Second, 0) })
+}
+
+func TestAMemberThatWasDroppedGetsNoCopiedSeat(t *testing.T) {
+	w := newWorld(t, 20, 1)
+	droppers, stale, dropped := w.peers[:13], w.peers[13:17], w.peers[17:]
+	nap(stale, true)
+	w.cut(dropped)
+	for _, p := range droppers {
+		w.evict(p, dropped...)
+	}
+	w.rounds(2*Term, droppers...)
+	w.expectBaseline(17, droppers...)
+
+	nap(stale, false)
+	w.cut(droppers[:8])
+	for _, p := range droppers[8:] {
+		w.admit(p, dropped...)
+	}
+	w.rounds(2*Term, droppers[8:]...)
+	w.expectBaseline(17, droppers...)
 }
 
 func TestACrowdOfNewcomersDoesNotOutvoteThoseWhoNeverHeardOfIt(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/standing"
 )
@@ -34,12 +33,12 @@ func TestSearchesEndSoonerInASplitNetwork(t *testing.T) {
 	})
 }
 
-// Seconds after the founding, baselines have 15 to 20 members. Silent newcomers count against a side,
-// and those that answer do not count for it.
-func TestKnownBugElevenSurvivorsOfAYoungTwentyAreCutOff(t *testing.T) {
-	knownbug.InOneOf(t, 30, func(t *testing.T) (bug error) {
-		InWorld(t, 20, 1000, func(_ *testing.T, w *World) { bug = searchAfterNineOfTwentyDie(w) })
-		return bug
+// Seconds after the founding, baselines have 15 to 20 members.
+func TestElevenSurvivorsOfAYoungTwentyFindTheirMajority(t *testing.T) {
+	InWorld(t, 20, 1000, func(t *testing.T, w *World) {
+		if err := searchAfterNineOfTwentyDie(w); err != nil {
+			t.Error(err)
+		}
 	})
 }
 
