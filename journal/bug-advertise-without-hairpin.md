@@ -1,12 +1,16 @@
-# A LAN that advertises what it cannot reach stops saving
+# A LAN that advertised what it could not reach stopped saving
 
-Open. From the manual's own warning.
+**Found by** a run of processes, after which the manual only warned of it.
 
-**How it shows.** Three members on a LAN restart with `--advertise`, and their router does not let them reach its public address. Nothing is saved again.
+**How it showed.** Three members on a LAN restarted with `--advertise`, and their router did not let them reach its public address. Nothing was saved again.
 
-**One cause.** A member whose advertised port is another than its own no longer tests the address that it has (`candidates` in `reach/address.go`).
+**Causes.** A member whose advertised port was another than its own no longer tested the address that it had, and never did once it had resigned.
+And a founder that is not yet whole greets outsiders, and then had them knock at its fellows' private addresses. They failed, which passed for a NAT.
 
-**A failed attempt.** Keeping a private address among the candidates cured restarts that come together, in 5 runs of 5. With all stopped and then started 40 s apart, while outsiders try to join, it failed in every run, so it was left out.
-A guess, not checked: a founder that is not yet whole lets outsiders in, and their knocks pass its advertised address.
+**Fix.** A peer that advertises also tries the private address that it last had. Visitors on public addresses do not knock for a member on a private one. Members on public addresses still do.
 
-**Test.** `TestKnownBugALANStopsSavingIfItCannotReachWhatItAdvertises`.
+**What failed.** The first half alone cured restarts that come together, but not starts 40 s apart while outsiders try to join.
+
+**Cost.** One more address to test, where the advertised one fails. Such a network stays closed to outsiders.
+
+**Test.** `TestALANKeepsSavingIfItCannotReachWhatItAdvertises`.

@@ -29,7 +29,7 @@ A mover names its own port, and that is what others pass on. It also follows the
 **Cost.** A revival is a break, and stops the writes of a split network for some seconds. A member that fails just then keeps the network down until it is back or retired.
 In ten runs of each of eight cases, all answers were whole 10 to 68 s after the movers were reachable.
 
-**What is left.** Three mornings of 3,000 take 107 to 121 s from the last waking, which `TestKnownBugSleepersCanTakeOver105SecondsToBecomeOneNetwork` shows. So the ordinary test allows a morning with a revival 165 s.
+**What is left.** Three mornings of 3,000 took 107 to 121 s from the last waking, until [one lender would do](bug-everybody-answers-and-nobody-saves.md).
 `orphaned`, `tableIsEveryone`, `leftBehind` and `isLatest` stay. Each gives a level while some members are silent, which this rule never does.
 
 **Tests.** `TestMoversBehindNATsThatChangePortsFindEachOther`, `TestADeathWhileThreeOfFiveChangeSubnetsLeavesNoFlag`, `TestANetworkComesBackAfterRoutersRestartWithNewAddresses`, `TestSleepersThatWakeInAnyOrderBecomeOneNetwork`, `TestWhatASearchCallsFor`, `TestARevivalForgetsNoAbsentee` and `model/revive.pml`.

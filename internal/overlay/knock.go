@@ -129,6 +129,11 @@ func (k *knocker) helpers(asker peerid.Peer, self ring.Position) []peerid.Peer {
 			visitors = visitors[:i]
 		}
 	}
+	if asker.Addr.Addr().IsPrivate() && k.near.lists(asker) {
+		// Visitors can come through a forwarded port. That they cannot reach a LAN is no fault of its members.
+		outside := func(p peerid.Peer) bool { return network.IsPublic(p.Addr.Addr()) }
+		visitors = slices.DeleteFunc(slices.Clone(visitors), outside)
+	}
 	members := k.contacts.sample(k.rng, maxKnockers/2)
 	for _, m := range pick(k.rng, k.near.around(self, nearRanks), maxKnockers) {
 		members = append(members, m.Peer)

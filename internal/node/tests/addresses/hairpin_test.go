@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
 // The router does not let its LAN reach its public address.
-func TestKnownBugALANStopsSavingIfItCannotReachWhatItAdvertises(t *testing.T) {
+func TestALANKeepsSavingIfItCannotReachWhatItAdvertises(t *testing.T) {
 	InEmptyWorld(t, nil, func(t *testing.T, w *World) {
 		h := newHome(w)
 		w.Part(h.ports, h.ports)
@@ -29,6 +28,8 @@ func TestKnownBugALANStopsSavingIfItCannotReachWhatItAdvertises(t *testing.T) {
 			time.Sleep(40 * time.Second)
 		}
 		time.Sleep(5 * time.Minute)
-		knownbug.Always(t, func() error { return w.Recovers(h.lan[0]) })
+		if err := w.Recovers(h.lan[0]); err != nil {
+			t.Error(err)
+		}
 	})
 }
