@@ -33,3 +33,18 @@ func TestKnownBugDeparturesCostASplitSideItsMajorityForGood(t *testing.T) {
 	w.run(2 * time.Minute)
 	w.expect(Whole, staying...)
 }
+
+// Here the lost and those who leave have only gone beyond a cut. The rest hear just the same: nothing.
+func TestThoseWhoLeaveASplitSideCanBeWholeWithTheLost(t *testing.T) {
+	w := newWorld(t, 50, 1)
+	old := slices.Clone(w.peers)
+	for beyond := 21; beyond <= 26; beyond++ {
+		w.cut(old[:beyond])
+		w.run(time.Minute)
+	}
+	w.join(old[49], 5)
+	w.skip(LostAfter)
+	w.run(2 * time.Minute)
+	w.expect(Whole, old[:26]...)
+	w.expect(CutOff, old[26:]...)
+}
