@@ -8,6 +8,11 @@
 
 **Fix.** The peer notes the unmutes of a change that is answered `saved`, and leaves them out of later ones.
 
-**What is left.** It does not learn of a change that is saved after its reply, or that an app carries out itself. A key that is still muted on one device is listed again when that publishes.
+That missed a change that was answered `pending`, and one that an app carried out itself. Now a change counts once all of its writes are in the outbox, and the cancel of a delete brings the unmutes back.
+An app ends by asking the peer to carry its change out, which succeeds only if nothing is left to write.
 
-**Test.** `TestAnUnmuteIsPublishedOnce`. `TestKnownBugAnAppsOldUnmuteTakesAKeyOffItsListAgain` shows what is left.
+**Not chosen.** Letting an unmute take a key only from parts that are older than it. Any publishing can move a key to a new part.
+
+**What is left.** A key that is still muted on one device is listed again when that publishes.
+
+**Test.** `TestAnUnmuteIsPublishedOnce`. `TestAnAppsUnmuteIsPublishedOnce` and `TestAnUnmuteWhoseWritesWereCancelledIsPublishedAgain`.

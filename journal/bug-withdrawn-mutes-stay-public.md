@@ -12,6 +12,10 @@
 
 **Cost.** Two routes and a field. A change may wait 2 s for the last write of the one before.
 
-**What is left.** Devices do not share the turn. A change stops if it finds, after a wait, that keys have left the list. It does not notice another device's withdrawal in the seconds in which it is posting.
+**Two devices** do not share the turn, and 144 of 160 keys stayed public in a test. Now each reads the list again after its writes, so one of the two sees the other.
+A withdrawal goes on until it finds nothing new. A publishing that misses keys stops, and deletes its own parts if no others are left. It asks the author's shard for a part of its own that a search lacks, since a search need not show a new post yet.
+That costs each change one more read of the list.
 
-**Test.** `TestALaterChangeOfAListStopsTheEarlier` and `TestAWithdrawalIsPendingWhileItsDeletesAre`.
+**What is left.** A withdrawal cannot see parts that are pending on another device.
+
+**Test.** `TestAWithdrawalOnAnotherDeviceEndsAPublishingThatItHasSeen`, `TestALaterChangeOfAListStopsTheEarlier` and `TestAWithdrawalIsPendingWhileItsDeletesAre`.

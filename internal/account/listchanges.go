@@ -105,13 +105,13 @@ func (a *Account) ChangeMuteList(ctx context.Context, id string, search api.Sear
 		return api.MuteListReceipt{}, err
 	}
 	receipt, err := change.Make(ctx, listWriter{a, change, search})
-	if receipt.State == api.Saved && len(change.Unmuted) > 0 {
+	if err == nil && len(change.Unmuted) > 0 {
 		a.noteDelisted(change)
 	}
 	return receipt, err
 }
 
-// noteDelisted keeps a saved change's unmutes out of the later ones.
+// noteDelisted keeps a change's unmutes out of the later ones, once all of its writes are saved or in the outbox.
 func (a *Account) noteDelisted(change *api.MuteListChange) {
 	owner, _ := posting.ParseKey(change.Key) // this peer wrote these keys
 	keys := make(keySet, len(change.Unmuted))
@@ -124,6 +124,23 @@ func (a *Account) noteDelisted(change *api.MuteListChange) {
 	})
 }
 
+// reviveUnmutes comes before a pending write is cancelled. If that may delete a part, the list keeps keys that were
+// noted as taken off.
+func (a *Account) reviveUnmutes(pendingID string) error {
+	writes, err := a.publisher.Pending()
+	for _, write := range writes {
+		owner, _ := posting.ParseKey(write.Key) // this peer wrote it
+		mayDelist := write.ID == pendingID && write.Kind == api.DeleteWrite && write.Text == ""
+		if mayDelist && len(a.muteBook().ByOwner[owner].Delisted) > 0 {
+			return a.changeMutes(func(book *muteBook) error {
+				book.forgetDelisted(owner)
+				return nil
+			})
+		}
+	}
+	return err
+}
+
 type listWriter struct {
 	*Account
 	change *api.MuteListChange
@@ -134,6 +151,11 @@ func (w listWriter) Search(ctx context.Context, request api.Request) (api.Answer
 	return w.search(ctx, request)
 }
 
+func (w listWriter) Post(ctx context.Context, encodedID string) (api.Answer[api.Post], error) {
+	id, _ := parseID(encodedID) // it is from a receipt
+	return w.reader.Post(ctx, id)
+}
+
 func (w listWriter) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error) {
 	draft.As = w.change.Key
 	return inListChange(ctx, w.Account, w.change.ID, func(ctx context.Context) (api.Receipt, error) {
@@ -142,6 +164,9 @@ func (w listWriter) Publish(ctx context.Context, draft api.Draft) (api.Receipt, 
 }
 
 func (w listWriter) Delete(ctx context.Context, id, _ string) (api.State, error) {
+	if _, err := w.keyring.keyOf(w.change.Key); err != nil { // as ErrNotFound, that would say that the part is gone
+		return "", api.Errorf(api.ErrInvalid, "this peer lacks the key's secret, so its app must make the change")
+	}
 	return inListChange(ctx, w.Account, w.change.ID, func(ctx context.Context) (api.State, error) {
 		return w.Account.Delete(ctx, id, w.change.Key)
 	})

@@ -52,7 +52,7 @@ type mutes struct {
 	// Follows are the publishers of its lists, and Spared the keys that it has unmuted.
 	Follows keySet `cbor:"2,keyasint,omitempty"`
 	Spared  keySet `cbor:"3,keyasint,omitempty"`
-	// Delisted are those of Spared that a saved change has kept off its list. Another device may list them again.
+	// Delisted are those of Spared that a change has kept off its list. Another device may list them again.
 	Delisted keySet `cbor:"4,keyasint,omitempty"`
 }
 
@@ -101,6 +101,12 @@ func (b *muteBook) setMuted(owner, key posting.Key, muted bool) {
 func (b *muteBook) setDelisted(owner posting.Key, keys keySet) {
 	m := b.ByOwner[owner]
 	m.Delisted = setOf(m.Delisted, keys).within(m.Spared)
+	b.ByOwner[owner] = m
+}
+
+func (b *muteBook) forgetDelisted(owner posting.Key) {
+	m := b.ByOwner[owner]
+	m.Delisted = nil
 	b.ByOwner[owner] = m
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -22,11 +23,15 @@ type MuteListChange struct {
 
 	// listed are the wanted keys that the list had when the last attempt ended.
 	listed []posting.Key
+	// made are the parts that it has posted, and deleted the IDs of those that it has deleted.
+	made    []MuteListPart
+	deleted []string
 }
 
 // ListWriter is as much of a Peer as a change needs. Its default identity is the list's.
 type ListWriter interface {
 	Search(ctx context.Context, request Request) (Answer[Post], error)
+	Post(ctx context.Context, id string) (Answer[Post], error)
 	Pending(ctx context.Context) ([]PendingWrite, error)
 	Publish(ctx context.Context, draft Draft) (Receipt, error)
 	Delete(ctx context.Context, id, as string) (State, error)
@@ -42,8 +47,9 @@ func PublishMutesBy(ctx context.Context, peer Muting, as string, public bool) (M
 }
 
 // Make adds parts before it deletes any, so that followers never lack a key that stays.
+// It reads the list again after its writes, so of a publishing and another device's withdrawal one sees the other.
 func (c *MuteListChange) Make(ctx context.Context, writer ListWriter) (MuteListReceipt, error) {
-	parts, pending, err := ownParts(ctx, writer, c.Key)
+	parts, pending, err := c.read(ctx, writer)
 	if err != nil {
 		return MuteListReceipt{}, err
 	}
@@ -58,15 +64,19 @@ func (c *MuteListChange) Make(ctx context.Context, writer ListWriter) (MuteListR
 		if err != nil {
 			return MuteListReceipt{}, err
 		}
-		c.listed = append(c.listed, partOf(made.ID, payload).Keys...)
+		part := partOf(made.ID, payload)
+		c.made, c.listed = append(c.made, part), append(c.listed, part.Keys...)
 		pending = pending || made.State == Pending
 	}
-	for _, part := range stale {
-		state, err := writer.Delete(ctx, part.ID, "")
-		if err != nil && !errors.Is(err, ErrNotFound) {
+	for writes := len(lacking)+len(stale) > 0; writes; writes = !c.Public && len(stale) > 0 {
+		deleting, err := c.delete(ctx, writer, stale)
+		if err != nil {
 			return MuteListReceipt{}, err
 		}
-		pending = pending || state == Pending
+		pending = pending || deleting
+		if stale, _, err = c.read(ctx, writer); err != nil && (!pending || !errors.Is(err, ErrUnavailable)) {
+			return MuteListReceipt{}, err
+		}
 	}
 	receipt := MuteListReceipt{Key: c.Key, Listed: len(wanted), State: Saved}
 	if pending {
@@ -75,20 +85,74 @@ func (c *MuteListChange) Make(ctx context.Context, writer ListWriter) (MuteListR
 	return receipt, nil
 }
 
-// applyTo returns the keys that a list is to have, and notes those that it has already.
-func (c *MuteListChange) applyTo(parts []MuteListPart) (map[posting.Key]bool, error) {
-	wanted := map[posting.Key]bool{}
-	if !c.Public {
-		return wanted, nil
-	}
+func (c *MuteListChange) delete(ctx context.Context, writer ListWriter, parts []MuteListPart) (pending bool, _ error) {
 	for _, part := range parts {
-		for _, key := range part.Keys {
-			wanted[key] = true
+		state, err := writer.Delete(ctx, part.ID, "")
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return false, err
+		}
+		c.deleted, pending = append(c.deleted, part.ID), pending || state == Pending
+	}
+	return pending, nil
+}
+
+// read is ownParts with the change's own writes, which a search need not show yet. It fails if keys have left the list.
+func (c *MuteListChange) read(ctx context.Context, writer ListWriter) (parts []MuteListPart, deleting bool, err error) {
+	if parts, deleting, err = ownParts(ctx, writer, c.Key); err != nil {
+		return nil, false, err
+	}
+	for _, part := range c.made {
+		if part.isAmong(parts) {
+			continue
+		}
+		found, err := writer.Post(ctx, part.ID)
+		if len(found.Results) > 0 {
+			parts = append(parts, part)
+		} else if err != nil || found.Partial {
+			return nil, false, cmp.Or(err, errListUnread)
 		}
 	}
-	if slices.ContainsFunc(c.listed, func(key posting.Key) bool { return !wanted[key] }) {
-		return nil, Errorf(ErrConflict, "keys have been taken off the list since this change began, so it has stopped")
+	parts = slices.DeleteFunc(parts, func(part MuteListPart) bool { return slices.Contains(c.deleted, part.ID) })
+	has := keysOf(parts)
+	if slices.ContainsFunc(c.listed, func(key posting.Key) bool { return !has[key] }) {
+		return nil, false, c.stop(ctx, writer, parts)
 	}
+	return parts, deleting, nil
+}
+
+// stop takes back what has come too late for a withdrawal. Beside other parts, its own may be needed by another
+// publishing, and a withdrawal has yet to read the list again.
+func (c *MuteListChange) stop(ctx context.Context, writer ListWriter, left []MuteListPart) (err error) {
+	if !slices.ContainsFunc(left, func(part MuteListPart) bool { return !part.isAmong(c.made) }) {
+		_, err = c.delete(ctx, writer, left)
+	}
+	return cmp.Or(err, Errorf(ErrConflict, "keys have been taken off the list since this change began, so it has stopped"))
+}
+
+func (p MuteListPart) isAmong(parts []MuteListPart) bool {
+	return slices.ContainsFunc(parts, func(other MuteListPart) bool { return other.ID == p.ID })
+}
+
+func withPending(parts []MuteListPart, pending bool) []MuteListPart {
+	return slices.DeleteFunc(slices.Clone(parts), func(part MuteListPart) bool { return part.pending != pending })
+}
+
+func keysOf(parts []MuteListPart) map[posting.Key]bool {
+	keys := map[posting.Key]bool{}
+	for _, part := range parts {
+		for _, key := range part.Keys {
+			keys[key] = true
+		}
+	}
+	return keys
+}
+
+// applyTo returns the keys that a list is to have, and notes those that it has already.
+func (c *MuteListChange) applyTo(parts []MuteListPart) (map[posting.Key]bool, error) {
+	if !c.Public {
+		return map[posting.Key]bool{}, nil
+	}
+	wanted := keysOf(parts)
 	for _, hexKey := range c.Unmuted {
 		key, _ := posting.ParseKey(hexKey) // the peer wrote it
 		delete(wanted, key)
@@ -117,7 +181,7 @@ func ownParts(ctx context.Context, writer ListWriter, key string) (parts []MuteL
 	for _, write := range writes {
 		id, shown := strings.TrimSuffix(write.ID, RestoredSuffix), len(parts)
 		parts = slices.DeleteFunc(parts, func(part MuteListPart) bool { return part.ID == id })
-		switch ofList := len(parts) < shown || write.Key == key && isPart(write.Text, write.Labels); {
+		switch ofList := len(parts) < shown || write.Key == key && IsMuteListPart(write.Text, write.Labels); {
 		case ofList && write.Kind == PostWrite:
 			part := partOf(id, write.Payload)
 			part.pending = true
@@ -145,6 +209,8 @@ func revise(parts []MuteListPart, wanted map[posting.Key]bool) (kept, stale []Mu
 			delete(unlisted, key)
 		}
 	}
+	// A peer deletes no saved part while another is pending.
+	stale = slices.Concat(withPending(stale, true), withPending(stale, false))
 	for key := range unlisted {
 		lacking = append(lacking, key[:]...)
 	}

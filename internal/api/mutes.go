@@ -67,7 +67,8 @@ type MuteListPart struct {
 	pending bool
 }
 
-func isPart(text string, labels []string) bool {
+// IsMuteListPart reports whether a post belongs to its author's list.
+func IsMuteListPart(text string, labels []string) bool {
 	return text == "" && slices.Contains(labels, MuteListLabel)
 }
 
@@ -86,11 +87,12 @@ func ReadMuteList(ctx context.Context, search Searcher, publisher string) ([]Mut
 	return readParts(ctx, search, publisher, maxParts)
 }
 
+var errListUnread = Errorf(ErrUnavailable, "too few replicas answer to read the list of mutes; try again")
+
 func readParts(ctx context.Context, search Searcher, publisher string, enough int) (parts []MuteListPart, err error) {
-	unread := Errorf(ErrUnavailable, "too few replicas answer to read the list of mutes; try again")
-	posts, err := AllMatches(ctx, search, MuteListLabel+" from:"+publisher, enough, unread)
+	posts, err := AllMatches(ctx, search, MuteListLabel+" from:"+publisher, enough, errListUnread)
 	for _, post := range posts {
-		if isPart(post.Text, post.Labels) {
+		if IsMuteListPart(post.Text, post.Labels) {
 			parts = append(parts, partOf(post.ID, post.Payload))
 		}
 	}
@@ -146,7 +148,12 @@ func (s *signing) MakeMuteListChange(ctx context.Context, change *MuteListChange
 	}
 	within := *s
 	within.muteListChange = change.ID
-	return change.Make(ctx, &within)
+	receipt, err := change.Make(ctx, &within)
+	if err == nil && len(change.Unmuted) > 0 {
+		// The peer finds nothing left to write, and notes the unmutes as published. If not, the next change has them too.
+		_, _ = s.Peer.MakeMuteListChange(ctx, change)
+	}
+	return receipt, err
 }
 
 func (s *signing) SetMuted(ctx context.Context, key string, muted bool) error {

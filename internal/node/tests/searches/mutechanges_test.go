@@ -10,9 +10,10 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -209,15 +210,94 @@ func TestAnUnmuteIsPublishedOnce(t *testing.T) {
 	})
 }
 
-// An app carries its change out itself, so its peer does not learn that it was saved.
-func TestKnownBugAnAppsOldUnmuteTakesAKeyOffItsListAgain(t *testing.T) {
+func TestAnAppsUnmuteIsPublishedOnce(t *testing.T) {
 	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
-		listed := relistAfterUnmute(w, App(w.Peers[0]), App(w.Peers[1]))
-		knownbug.Always(t, func() error {
-			if listed != 3 {
-				return errors.New("the key that the other device listed is gone")
+		if listed := relistAfterUnmute(w, App(w.Peers[0]), App(w.Peers[1])); listed != 3 {
+			t.Errorf("%d keys are listed, want 3", listed)
+		}
+	})
+}
+
+func TestAWithdrawalOnAnotherDeviceEndsAPublishingThatItHasSeen(t *testing.T) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		mutePests(w, phone, 160)
+		for _, slow := range []*Peer{phone, laptop} {
+			usual := slow.Host.Link()
+			slow.Host.SetLink(simnet.Link{Delay: 200 * time.Millisecond})
+			published := make(chan error)
+			go func() {
+				_, err := phone.PublishMutes(w.Ctx, "", true)
+				published <- err
+			}()
+			for key := Must(phone.Identities(w.Ctx))[0].Key; Must(api.ReadMuteList(w.Ctx, w.Peers[1].Search, key)) == nil; {
+				time.Sleep(10 * time.Millisecond)
 			}
-			return nil
-		})
+			Must(laptop.PublishMutes(w.Ctx, "", false))
+			if err, got := <-published, publicMutes(w, phone); len(got) > 0 {
+				t.Errorf("%d keys are public. The publishing: %v", len(got), err)
+			}
+			slow.Host.SetLink(usual)
+		}
+	})
+}
+
+// withoutNewPosts keeps an author's shard from taking posts while the result is set.
+func withoutNewPosts(w *World) *atomic.Bool {
+	var refuses atomic.Bool
+	w.InterceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
+		if write, ok := request.(wire.Request[wire.Write]); ok && refuses.Load() {
+			if record, err := posting.Parse(write.Body.Record); err != nil || record.Kind == posting.Post {
+				return nil, transport.ErrSilent
+			}
+		}
+		return next()
+	})
+	return &refuses
+}
+
+func TestAPendingChangeKeepsTheKeysThatStayAndPublishesItsUnmuteOnce(t *testing.T) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		refuses, phone := withoutNewPosts(w), w.Phone()
+		laptop := w.LaptopOf(phone)
+		for _, devices := range [][2]api.Peer{{phone, laptop}, {App(phone), App(laptop)}} {
+			warden, other := devices[0], devices[1]
+			mutePests(w, warden, 2)
+			Must(warden.PublishMutes(w.Ctx, "", true))
+			Must(0, warden.SetMuted(w.Ctx, pest(1), false))
+			refuses.Store(true)
+			state := Must(warden.PublishMutes(w.Ctx, "", true)).State
+			if got := publicMutes(w, warden); state != api.Pending || !slices.Contains(got, pest(0)) {
+				t.Errorf("while the change is %s the list has %q", state, got)
+			}
+			refuses.Store(false)
+			w.Drain(phone)
+			if got := publicMutes(w, warden); len(got) != 1 {
+				t.Errorf("after the change the list has %q", got)
+			}
+			Must(0, other.SetMuted(w.Ctx, pest(1), true))
+			Must(other.PublishMutes(w.Ctx, "", true))
+			if listed := Must(warden.PublishMutes(w.Ctx, "", true)).Listed; listed != 2 {
+				t.Errorf("%d keys are listed, want 2", listed)
+			}
+		}
+	})
+}
+
+func TestAnUnmuteWhoseWritesWereCancelledIsPublishedAgain(t *testing.T) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		refuses, phone := withoutNewPosts(w), w.Phone()
+		mutePests(w, phone, 2)
+		Must(phone.PublishMutes(w.Ctx, "", true))
+		Must(0, phone.SetMuted(w.Ctx, pest(1), false))
+		refuses.Store(true)
+		Must(phone.PublishMutes(w.Ctx, "", true))
+		Must(phone.Cancel(w.Ctx, Must(phone.Pending(w.Ctx))[1].ID))
+		refuses.Store(false)
+		w.Drain(phone)
+		if listed := Must(phone.PublishMutes(w.Ctx, "", true)).Listed; listed != 1 {
+			t.Errorf("%d keys are listed, want 1", listed)
+		}
 	})
 }
