@@ -13,6 +13,6 @@ A held change could not be cancelled, since any higher version was taken to have
 
 **Not chosen.** Merging unasked. A version does not say whether it was an edit or a whole profile, nor whether a removal came before it, so an old edit could publish what a saved write had taken away.
 
-**What is left.** Two devices that both read the profile before either's write arrives are both told `saved`, and the later wins whole. That is a window of about two round trips, and closing it needs replicas that compare versions. An edit also gives way if another device had changed its field before it was made, unseen.
+**What is left.** An edit also gives way if another device had changed its field before it was made, unseen.
 
-**Test.** `TestAnEditIsHeldIfALaterOneOfOtherFieldsOvertakesIt` and the others in `heldedits_test.go`. `TestKnownBugOfTwoEditsAtTheSameMomentOneIsLost` shows what is left.
+**Test.** `TestAnEditIsHeldIfALaterOneOfOtherFieldsOvertakesIt` and the others in `heldedits_test.go`. Edits that cross on their way have [an entry of their own](bug-crossing-edits-lose-one.md).

@@ -60,6 +60,9 @@ func errStillWriting(name string) error {
 }
 
 func forgetPostsOf(w store.Writer, author posting.Key) error {
+	if err := publish.UpdateRequests(w, author); err != nil {
+		return err
+	}
 	notes := keysUnder(w, store.Meta, importsPrefix(author))
 	for _, prefix := range publish.PrefixesOf(author) {
 		notes = append(notes, keysUnder(w, store.Meta, prefix)...)

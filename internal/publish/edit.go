@@ -120,9 +120,16 @@ func (j *job) asBegun() pendingProfile { return pendingProfile{j.first, j.record
 
 // pendingProfiles returns an author's, oldest first. One that is held may have been cancelled, so nothing builds on it.
 // Nor does anything on one that is replaced.
-func (p *Publisher) pendingProfiles(author posting.Key) (pending []pendingProfile, err error) {
+func (p *Publisher) pendingProfiles(author posting.Key) ([]pendingProfile, error) {
+	all, err := p.pendingOrHeldProfiles(author)
+	return slices.DeleteFunc(all, pendingProfile.isHeld), err
+}
+
+func (one pendingProfile) isHeld() bool { return one.Caution.hold() != "" }
+
+func (p *Publisher) pendingOrHeldProfiles(author posting.Key) (pending []pendingProfile, err error) {
 	err = p.ownTasks((*posting.ID)(&author), func(key []byte, t task, record *posting.Record) bool {
-		if t.Caution.hold() == "" && !t.Caution.isReplaced() {
+		if !t.Caution.isReplaced() {
 			pending = append(pending, pendingProfile{t, record, string(key)})
 		}
 		return true
@@ -164,6 +171,8 @@ func (j *job) readyProfile() error {
 		return errNeedless
 	}
 	version, base := j.versionOf(&j.task, profile), &posting.Record{}
+	known, _ := posting.Parse(j.Base) // nil if there was none
+	j.footing = footing{base: Newest(known), kept: j.leaves()}
 	if j.leaves() != 0 || j.isOfDoubtfulAge() {
 		newest, err := j.newestProfile(profile.Author, current)
 		if err != nil {
@@ -172,6 +181,7 @@ func (j *job) readyProfile() error {
 		if newest.Version > version || newest.Version == version && newest.Supersedes(profile) {
 			return j.giveWay(newest)
 		}
+		j.footing.base = newest
 		if base, err = j.withEarlierEdits(newest, profile); err != nil {
 			return err
 		}
@@ -257,7 +267,7 @@ func (j *job) withEarlierEdits(newest, edit *posting.Record) (*posting.Record, e
 		follows := len(j.takenIn) > 0 || j.versionOf(&one.task, one.profile) > newest.Version
 		if version := one.profile.Version; err == nil && earlier && follows {
 			base, err = j.applied(one.profile, one.leaves(), base, version)
-			j.takenIn = append(j.takenIn, version)
+			j.takenIn, j.footing.kept = append(j.takenIn, version), j.footing.kept&one.leaves()
 		}
 	}
 	if seen := Newest(j.Seen(edit.Author)); err == nil && seen.Supersedes(newest) {
@@ -299,6 +309,9 @@ func differing(a, b *posting.Record) (fields Fields) {
 
 // merge gives an edit the fields that it keeps.
 func merge(edit api.ProfileDraft, keeps Fields, base api.ProfileDraft) api.ProfileDraft {
+	if edit.Username == "" && keeps&username == 0 {
+		return api.ProfileDraft{} // a removal keeps nothing
+	}
 	from := func(field Fields) api.ProfileDraft {
 		if keeps&field != 0 {
 			return base

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -69,6 +70,23 @@ func (p *Publisher) postOnce(ctx context.Context, post *posting.Record, origin O
 		return p.Receipt(id)
 	}
 	return p.post(ctx, post, origin, func(w store.Writer) error { return w.Put(store.Meta, r.key, append(post.ID[:], r.content...)) })
+}
+
+// UpdateRequests has an author's requests name their posts by the present IDs, before the first are forgotten.
+func UpdateRequests(w store.Writer, author posting.Key) (err error) {
+	updated := map[string][]byte{}
+	for key, made := range store.Under(w, store.Meta, []byte(metakey.RequestPrefix)) {
+		if len(made) >= len(posting.ID{}) && posting.ID(made).By(author) {
+			updated[string(key)] = bytes.Clone(made)
+		}
+	}
+	for key, made := range updated {
+		if current := CurrentIn(w, posting.ID(made)); current != posting.ID(made) {
+			copy(made, current[:])
+			err = cmp.Or(err, w.Put(store.Meta, []byte(key), made))
+		}
+	}
+	return err
 }
 
 // HasTaken reports whether a record is under way, is in the outbox or has a receipt, or its request has made a post.

@@ -28,9 +28,10 @@ func (j *job) saveSent() error {
 		return err
 	}
 	defer done()
-	pending, err := j.pendingProfiles(j.record.Author)
+	pending, err := j.pendingOrHeldProfiles(j.record.Author)
 	isGone := func(version uint64) bool {
-		return !slices.ContainsFunc(pending, func(one pendingProfile) bool { return one.profile.Version == version })
+		goesOn := func(one pendingProfile) bool { return one.profile.Version == version && !one.isHeld() }
+		return !slices.ContainsFunc(pending, goesOn)
 	}
 	if err != nil || j.caution.Load().isReplaced() || slices.ContainsFunc(j.takenIn, isGone) {
 		return cmp.Or(err, errAgain)
@@ -42,6 +43,8 @@ func (j *job) saveSent() error {
 	for _, earlier := range j.jobsOf(j.record.Author) {
 		if fields, ok := settled[string(earlier.key)]; ok {
 			earlier.noteSettled(fields)
+		} else if !earlier.isHeld() && byAge(earlier.asBegun(), j.asBegun()) < 0 {
+			earlier.followed.Store(true)
 		}
 	}
 	return nil
@@ -61,7 +64,8 @@ type settlement map[string]Fields
 func (j *job) settles(pending []pendingProfile) settlement {
 	settled, kept := settlement{}, j.first.Keeps
 	for _, one := range slices.Backward(pending) {
-		if one.Sent || byAge(one, j.asBegun()) >= 0 {
+		// An app's edit does not say which fields it sets, and has none of a held one's.
+		if one.Sent || byAge(one, j.asBegun()) >= 0 || one.isHeld() && j.Builds {
 			continue
 		}
 		if slices.Contains(j.takenIn, one.profile.Version) {
@@ -87,7 +91,9 @@ func (j *job) noteSettled(fields Fields) {
 	_ = j.unlessDropped(func() error { // then it has no task
 		next := *j.caution.Load()
 		next.Settled |= fields
-		j.caution.Store(&next)
+		if j.caution.Swap(&next).hold() != next.hold() {
+			j.cautionChanged.Raise()
+		}
 		return nil
 	})
 }

@@ -77,11 +77,11 @@ func (j *job) passedOver(later *posting.Record) Fields {
 
 // placeLast puts the task of a profile that has just been signed here after those that are pending.
 func (p *Publisher) placeLast(t *task, profile *posting.Record) error {
-	pending, err := p.pendingProfiles(profile.Author)
+	pending, err := p.pendingOrHeldProfiles(profile.Author)
 	t.Rank = profile.Version
 	for _, earlier := range pending {
 		t.Rank = max(t.Rank, earlier.rank()+1)
-		if earlier.Doubt == nil || p.Clock.Confirmed() { // so it may be on its way out
+		if !earlier.isHeld() && (earlier.Doubt == nil || p.Clock.Confirmed()) { // so it may be on its way out
 			t.Above = max(t.Above, p.versionOf(&earlier.task, earlier.profile))
 		}
 	}

@@ -2,6 +2,7 @@ package writes_test
 
 import (
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -9,9 +10,14 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // withProfile runs a test with two devices of one identity, whose username is heron.
@@ -98,6 +104,30 @@ func TestAnEditIsHeldIfALaterOneOfOtherFieldsOvertakesIt(t *testing.T) {
 	}
 }
 
+func TestAHeldChangeGivesWayToWhatItsDeviceSetsLater(t *testing.T) {
+	edit, newBio := api.ProfileChange{Bio: new("old"), DisplayName: new("Grey")}, api.ProfileChange{Bio: new("new")}
+	for want, changes := range map[string][2]api.ProfileChange{
+		"stork//new/":      {edit, api.ProfileDraft{Username: "stork", Bio: "new"}.Change()},
+		"heron/Grey/new/p": {edit, newBio},
+		"":                 {{Remove: true}, newBio},
+	} {
+		test := func(w *World, phone, laptop *Peer, key string) {
+			Offline(phone, true)
+			Must(phone.ChangeProfile(w.Ctx, changes[0]))
+			Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Payload: new([]byte("p"))}))
+			Offline(phone, false)
+			w.ExpectHeld(phone, api.ByProfile)
+			Must(phone.ChangeProfile(w.Ctx, changes[1]))
+			time.Sleep(time.Second)
+			for _, held := range Must(phone.Pending(w.Ctx)) {
+				Must(phone.Confirm(w.Ctx, held.ID))
+			}
+			w.ExpectProfile(key, want)
+		}
+		t.Run(want, func(t *testing.T) { withProfile(t, test) })
+	}
+}
+
 func TestARemovalEndsAHeldEdit(t *testing.T) {
 	withProfile(t, func(w *World, phone, laptop *Peer, key string) {
 		Offline(phone, true)
@@ -111,18 +141,87 @@ func TestARemovalEndsAHeldEdit(t *testing.T) {
 	})
 }
 
-// Each device reads the profile before the other's write arrives.
-func TestKnownBugOfTwoEditsAtTheSameMomentOneIsLost(t *testing.T) {
-	withProfile(t, func(w *World, phone, laptop *Peer, key string) {
-		var edits sync.WaitGroup
-		edits.Go(func() { Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("wades")})) })
-		edits.Go(func() { Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{DisplayName: new("Grey")})) })
-		edits.Wait()
-		time.Sleep(Due)
+// atOnce makes a change on each of two devices, the second a little later.
+func atOnce(w *World, gap time.Duration, devices [2]api.Peer, changes [2]api.ProfileChange) {
+	var edits sync.WaitGroup
+	for i, device := range devices {
+		edits.Go(func() {
+			time.Sleep(time.Duration(i) * gap)
+			if _, err := device.ChangeProfile(w.Ctx, changes[i]); err != nil && !errors.Is(err, publish.ErrNoUsername) {
+				w.T.Error(err)
+			}
+		})
+	}
+	edits.Wait()
+	time.Sleep(Due)
+}
+
+func TestOfTwoChangesAtTheSameMomentBothLastOrOneIsHeld(t *testing.T) {
+	for want, changes := range map[string][2]api.ProfileChange{
+		"heron/Grey/wades/": {{Bio: new("wades")}, {DisplayName: new("Grey")}},
+		"stork//wades/":     {{Username: new("stork")}, {Bio: new("wades")}},
+		"":                  {{Remove: true}, {Bio: new("wades")}},
+	} {
+		test := func(w *World, phone, laptop *Peer, key string) {
+			for try := range 12 {
+				phone.Host.SetLink(simnet.Link{Delay: time.Duration(1+try%3*20) * time.Millisecond})
+				atOnce(w, time.Duration(try/3*30)*time.Millisecond, [2]api.Peer{phone, laptop}, changes)
+				for _, device := range []*Peer{phone, laptop} {
+					for _, held := range Must(device.Pending(w.Ctx)) {
+						Must(device.Confirm(w.Ctx, held.ID))
+					}
+				}
+				w.ExpectProfile(key, want)
+				for _, name := range []string{"heron", "stork"} {
+					found := Must(w.Peers[2].People(w.Ctx, api.Request{Query: name})).Results
+					if len(found) > 0 != strings.HasPrefix(want, name) {
+						w.T.Errorf("a search for %s finds %d people", name, len(found))
+					}
+				}
+				Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "heron"}))
+				time.Sleep(Due)
+			}
+		}
+		t.Run(want, func(t *testing.T) { withProfile(t, test) })
+	}
+}
+
+// No peer can sign the version that has both.
+func TestKnownBugOfAnAppsTwoEditsAtTheSameMomentOneIsLost(t *testing.T) {
+	withProfile(t, func(w *World, phone, laptop *Peer, _ string) {
+		devices := [2]api.Peer{App(phone), App(laptop)}
+		Must(devices[0].SetProfile(w.Ctx, api.ProfileDraft{Username: "wren"}))
+		key := Must(devices[1].SetProfile(w.Ctx, api.ProfileDraft{Username: "wren"})).Key
+		atOnce(w, 0, devices, [2]api.ProfileChange{{Bio: new("wades")}, {DisplayName: new("Grey")}})
 		knownbug.Always(w.T, func() error {
-			shown := Must(w.Peers[1].Profile(w.Ctx, key)).Results[0]
-			if (shown.Bio == "" || shown.DisplayName == "") && len(w.Listed(phone))+len(w.Listed(laptop)) == 0 {
-				return errors.New("an edit is lost, and neither device holds it")
+			if shown := Must(w.Peers[1].Profile(w.Ctx, key)).Results[0]; shown.Bio == "" || shown.DisplayName == "" {
+				return errors.New("an edit is lost, though neither was refused")
+			}
+			return nil
+		})
+	})
+}
+
+func TestKnownBugAnEditThatIsCutOffOnItsWayIsLostToALaterOne(t *testing.T) {
+	withProfile(t, func(w *World, phone, laptop *Peer, key string) {
+		var isBack atomic.Bool
+		w.InterceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
+			write, _ := request.(wire.Request[wire.Write])
+			if !isBack.Load() && strings.Contains(string(write.Body.Record), "wades") {
+				Offline(phone, true)
+				return nil, transport.ErrSilent
+			}
+			return next()
+		})
+		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("wades")}))
+		time.Sleep(time.Minute)
+		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{DisplayName: new("Grey")}))
+		isBack.Store(true)
+		Offline(phone, false)
+		time.Sleep(time.Minute)
+		knownbug.Always(w.T, func() error {
+			if Must(w.Peers[1].Profile(w.Ctx, key)).Results[0].Bio == "" && len(w.Listed(phone)) == 0 {
+				return errors.New("the edit is neither made nor held")
 			}
 			return nil
 		})

@@ -57,7 +57,7 @@ func TestAThreadStaysWholeWhenItsPostsAreSignedAnew(t *testing.T) {
 }
 
 // The removal erases the note that links the two ids, and not the request's.
-func TestKnownBugARepeatMissesAPostThatWasSignedAnewBeforeItsIdentityWasRemoved(t *testing.T) {
+func TestARepeatFindsAPostThatWasSignedAnewBeforeItsIdentityWasRemoved(t *testing.T) {
 	InWorld(t, 6, 100, func(t *testing.T, w *World) {
 		phone, draft := w.Phone(), api.Draft{Text: "ferry", RequestID: "one"}
 		w.RestartOffline(phone, 5*time.Second)
@@ -68,12 +68,9 @@ func TestKnownBugARepeatMissesAPostThatWasSignedAnewBeforeItsIdentityWasRemoved(
 		secret := Must(phone.Secret(w.Ctx, ""))
 		Must(0, phone.RemoveIdentity(w.Ctx, api.DefaultIdentity))
 		Must(phone.CreateIdentity(w.Ctx, api.DefaultIdentity, secret))
-		knownbug.Always(t, func() error {
-			if state := Must(phone.Publish(w.Ctx, draft)).State; state != api.Saved {
-				return fmt.Errorf("the repeat says %s", state)
-			}
-			return nil
-		})
+		if state := Must(phone.Publish(w.Ctx, draft)).State; state != api.Saved {
+			t.Errorf("the repeat says %s", state)
+		}
 	})
 }
 

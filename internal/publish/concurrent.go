@@ -1,0 +1,79 @@
+package publish
+
+import (
+	"cmp"
+
+	"github.com/murmur-search/murmur/internal/posting"
+)
+
+// Two devices may each read a profile before the other's change arrives. Their quorums share a replica, which shows
+// the first version to the writer of the second. Whoever is shown one signs a third, with the changes of both.
+
+// footing is what a profile that was signed here rests on.
+type footing struct {
+	// base is the newest version that the network had before it went out, and kept are the fields that it has from that.
+	base *posting.Record
+	kept Fields
+	// lapsed says that a step has failed since, so that a later version may have been made long after.
+	lapsed bool
+}
+
+// lost returns the fields that the earlier of two versions has changed, and that the later has undone unknowingly.
+func (f footing) lost(own, other *posting.Record) Fields {
+	mine, theirs := differing(f.base, own), differing(f.base, other)
+	switch {
+	case !other.Supersedes(f.base), Newest(own, other).IsRemoval():
+		return 0
+	case own.Supersedes(other):
+		return theirs &^ mine & f.kept
+	case f.lapsed:
+		return 0
+	}
+	return mine &^ theirs &^ f.kept
+}
+
+// withConcurrent takes in the versions that a step has met. The attempt ends if there is another record to send.
+func (j *job) withConcurrent(r report) report {
+	if j.footing.base == nil || j.Rank == 0 || j.followed.Load() {
+		return r
+	}
+	for _, other := range r.met {
+		if !rivals(j.subject, other) {
+			continue
+		}
+		switch lost := j.footing.lost(j.subject, other); {
+		case j.Sent && lost != 0:
+			return report{err: cmp.Or(j.unite(other, lost), errAgain), met: r.met}
+		case j.Sent, other.Supersedes(j.subject):
+		case lost != 0: // the next attempt builds on it
+			_, err := j.See([]*posting.Record{other})
+			return report{err: cmp.Or(err, errAgain), met: r.met}
+		default:
+			j.footing.base = Newest(j.footing.base, other)
+		}
+	}
+	j.footing.lapsed = j.footing.lapsed || r.err != nil
+	return r
+}
+
+// unite carries on with a version above the job's and another, which has some fields of the earlier.
+func (j *job) unite(other *posting.Record, lost Fields) error {
+	earlier, later := j.subject, other
+	if earlier.Supersedes(later) {
+		earlier, later = later, earlier
+	}
+	if earlier.IsRemoval() && lost&username != 0 {
+		lost = allFields
+	}
+	signer, signs := j.secretOf(later.Author)
+	if !signs {
+		return errAgain
+	}
+	both := merge(draftOf(later), lost, draftOf(earlier))
+	united, err := signer.WithPayload(both.Payload).Profile(later.Version+1, both.Username, both.DisplayName, both.Bio)
+	if err != nil {
+		return err
+	}
+	j.Former, j.Record, j.subject = append(j.Former, j.Record), united.Raw, united
+	return j.save()
+}
