@@ -10,11 +10,12 @@
 A version that shows in the admission, before anything is sent, is simply built on.
 
 An earlier edit is put on top only if none of its steps has failed since it read the profile. Then the two requests overlapped, and either order is true.
+An edit that was sent and then met an outage or a restart used to give way in silence. It is now held, as an unsent one is.
 
 **Not chosen.** Replicas that refuse a version whose base is not theirs. That needs a new field, and three writers can split five replicas so that none has a quorum.
 
 **Cost.** One more write when edits cross. The wire is unchanged.
 
-**What is left.** No peer can sign the third version for an app's key. And an edit that was sent, and then met an outage or a restart before it was saved, still gives way to a later one without being held, since a sent write cannot be cancelled.
+**What is left.** No peer can sign the third version for an app's key. Nor is the third signed if the device that was shown the other version crashes at that moment.
 
-**Test.** `TestOfTwoChangesAtTheSameMomentBothLastOrOneIsHeld`. `TestKnownBugOfAnAppsTwoEditsAtTheSameMomentOneIsLost` and `TestKnownBugAnEditThatIsCutOffOnItsWayIsLostToALaterOne` show what is left.
+**Test.** `TestOfTwoChangesAtTheSameMomentBothLastOrOneIsHeld`. `TestAnEditThatIsCutOffOnItsWayIsHeldIfAnotherDeviceOvertakesIt`. `TestKnownBugOfAnAppsTwoEditsAtTheSameMomentOneIsLost` shows what is left.

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/murmur-search/murmur/internal/posting"
 )
@@ -34,16 +35,19 @@ func (f footing) lost(own, other *posting.Record) Fields {
 
 // withConcurrent takes in the versions that a step has met. The attempt ends if there is another record to send.
 func (j *job) withConcurrent(r report) report {
-	if j.footing.base == nil || j.Rank == 0 || j.followed.Load() {
+	if j.Rank == 0 || j.caution.Load().Outdone {
 		return r
 	}
-	for _, other := range r.met {
-		if !rivals(j.subject, other) {
-			continue
-		}
+	if j.footing.base == nil { // it was sent before a restart
+		j.footing = footing{base: j.subject, lapsed: true}
+	}
+	others := slices.DeleteFunc(slices.Clone(r.met), func(other *posting.Record) bool { return !rivals(j.subject, other) })
+	for _, other := range others {
 		switch lost := j.footing.lost(j.subject, other); {
 		case j.Sent && lost != 0:
 			return report{err: cmp.Or(j.unite(other, lost), errAgain), met: r.met}
+		case j.Sent && j.footing.lapsed && other.Supersedes(j.subject) && j.passedOver(Newest(others...)) != 0:
+			return report{err: j.holdSent(Newest(others...))}
 		case j.Sent, other.Supersedes(j.subject):
 		case lost != 0: // the next attempt builds on it
 			_, err := j.See([]*posting.Record{other})
@@ -54,6 +58,15 @@ func (j *job) withConcurrent(r report) report {
 	}
 	j.footing.lapsed = j.footing.lapsed || r.err != nil
 	return r
+}
+
+// holdSent asks the member about a profile that can no longer show, and so is as good as unsent.
+func (j *job) holdSent(later *posting.Record) error {
+	j.Former, j.Sent = append(j.Former, j.Record), false
+	if err := j.save(); err != nil {
+		return err
+	}
+	return j.holdBelow(later)
 }
 
 // unite carries on with a version above the job's and another, which has some fields of the earlier.

@@ -37,14 +37,15 @@ func (j *job) saveSent() error {
 		return cmp.Or(err, errAgain)
 	}
 	settled := j.settles(pending)
+	keeps := j.Keeps
+	j.Keeps &= j.footing.kept // from now on it answers for the edits that it has taken in
 	if err := j.saveWith(settled.put); err != nil {
+		j.Keeps = keeps
 		return err
 	}
 	for _, earlier := range j.jobsOf(j.record.Author) {
 		if fields, ok := settled[string(earlier.key)]; ok {
 			earlier.noteSettled(fields)
-		} else if !earlier.isHeld() && byAge(earlier.asBegun(), j.asBegun()) < 0 {
-			earlier.followed.Store(true)
 		}
 	}
 	return nil
@@ -65,7 +66,7 @@ func (j *job) settles(pending []pendingProfile) settlement {
 	settled, kept := settlement{}, j.first.Keeps
 	for _, one := range slices.Backward(pending) {
 		// An app's edit does not say which fields it sets, and has none of a held one's.
-		if one.Sent || byAge(one, j.asBegun()) >= 0 || one.isHeld() && j.Builds {
+		if byAge(one, j.asBegun()) >= 0 || one.isHeld() && j.Builds {
 			continue
 		}
 		if slices.Contains(j.takenIn, one.profile.Version) {
@@ -79,7 +80,7 @@ func (j *job) settles(pending []pendingProfile) settlement {
 func (s settlement) put(w store.Writer) (err error) {
 	for key, fields := range s {
 		if t, _, gone := decodeTask(w.Get(store.Outbox, []byte(key))); gone == nil {
-			t.Caution.Settled |= fields
+			t.Caution = t.Caution.settled(fields, t.Sent)
 			err = cmp.Or(err, t.put(w, []byte(key)))
 		}
 	}
@@ -89,8 +90,7 @@ func (s settlement) put(w store.Writer) (err error) {
 // noteSettled tells a job what its task on disk already says.
 func (j *job) noteSettled(fields Fields) {
 	_ = j.unlessDropped(func() error { // then it has no task
-		next := *j.caution.Load()
-		next.Settled |= fields
+		next := j.caution.Load().settled(fields, j.latest.Sent)
 		if j.caution.Swap(&next).hold() != next.hold() {
 			j.cautionChanged.Raise()
 		}

@@ -202,29 +202,32 @@ func TestKnownBugOfAnAppsTwoEditsAtTheSameMomentOneIsLost(t *testing.T) {
 	})
 }
 
-func TestKnownBugAnEditThatIsCutOffOnItsWayIsLostToALaterOne(t *testing.T) {
-	withProfile(t, func(w *World, phone, laptop *Peer, key string) {
-		var isBack atomic.Bool
+func TestAnEditThatIsCutOffOnItsWayIsHeldIfAnotherDeviceOvertakesIt(t *testing.T) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+		var cutOff atomic.Pointer[Peer]
 		w.InterceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
 			write, _ := request.(wire.Request[wire.Write])
-			if !isBack.Load() && strings.Contains(string(write.Body.Record), "wades") {
-				Offline(phone, true)
+			if device := cutOff.Load(); device != nil && strings.Contains(string(write.Body.Record), "wades") {
+				Offline(device, true)
 				return nil, transport.ErrSilent
 			}
 			return next()
 		})
-		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("wades")}))
-		time.Sleep(time.Minute)
-		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{DisplayName: new("Grey")}))
-		isBack.Store(true)
-		Offline(phone, false)
-		time.Sleep(time.Minute)
-		knownbug.Always(w.T, func() error {
-			if Must(w.Peers[1].Profile(w.Ctx, key)).Results[0].Bio == "" && len(w.Listed(phone)) == 0 {
-				return errors.New("the edit is neither made nor held")
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		for _, restarts := range []bool{false, true} {
+			key := Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "heron"})).Key
+			cutOff.Store(phone)
+			Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("wades")}))
+			time.Sleep(time.Minute)
+			Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{DisplayName: new("Grey")}))
+			if cutOff.Store(nil); restarts {
+				w.RestartOffline(phone, 0)
 			}
-			return nil
-		})
+			Offline(phone, false)
+			Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID))
+			w.ExpectProfile(key, "heron/Grey/wades/")
+		}
 	})
 }
 
