@@ -19,6 +19,6 @@ Earlier releases vouch for nothing, so replacing their machines works too. Every
 
 **Cost.** Two bytes in each reply to a fetch. After this upgrade, each holder offers two posts a second to their late terms until it is through.
 
-**Left.** Answers have no flag meanwhile: `TestKnownBugAnswersHaveNoFlagWhileOldPostsGainTheirLateTerms`.
+**Left.** Answers had no flag meanwhile, until [a later fix](bug-late-terms-unflagged.md).
 
 **Tests.** `TestOldPostsGainTheirLateTermsThoughTheirHoldersAreReplaced` was expected to fail. `TestAnOldPostGainsItsLateTermsWhereItsAuthorsShardHasSplit` is for the second cause.

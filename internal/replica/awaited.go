@@ -33,7 +33,9 @@ type promise struct {
 	Homes spans `cbor:"2,keyasint,omitzero"`
 	// BorneOut says that it speaks for a quorum.
 	BorneOut bool `cbor:"3,keyasint,omitzero"`
-	heard    time.Time
+	// Posts has what some of the Homes lack. Others may bring that, after the member has left.
+	Posts map[ring.Position][]posting.ID `cbor:"4,keyasint,omitempty"`
+	heard time.Time
 	// visiting says that it was restoring at its last visit.
 	visiting bool
 }
@@ -53,16 +55,56 @@ func (a *awaited) hear(from peerid.ID, restoring bool) {
 }
 
 // hearOfHome takes in whether a member has records for one.
-func (a *awaited) hearOfHome(from peerid.ID, at ring.Position, restoring bool) {
+func (a *awaited) hearOfHome(from peerid.ID, at ring.Position, restoring bool, posts []posting.ID) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if p, known := a.by[from]; restoring {
+	p, known := a.by[from]
+	if delete(p.Posts, at); restoring {
+		p.notePosts(at, posts)
 		p.Homes, p.heard = allIfMany(p.Homes.plus(span{Lo: at, Hi: at})), time.Now()
 		a.by[from] = p
 	} else if known {
 		p.Homes = p.Homes.minus(span{Lo: at, Hi: at})
 		a.by[from] = p
 	}
+}
+
+// maxListedHomes bounds a promise's Posts. Any other home is flagged until the member says otherwise.
+const maxListedHomes = 32
+
+func (p *promise) notePosts(at ring.Position, posts []posting.ID) {
+	if p.Posts == nil {
+		p.Posts = map[ring.Position][]posting.ID{}
+	}
+	if len(posts) > 0 && len(posts) <= wire.MaxLacking && len(p.Posts) < maxListedHomes {
+		p.Posts[at] = posts
+	}
+}
+
+func (a *awaited) postsAt(home ring.Position) map[peerid.ID][]posting.ID {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	by := map[peerid.ID][]posting.ID{}
+	for member, p := range a.by {
+		if posts := p.Posts[home]; posts != nil {
+			by[member] = posts
+		}
+	}
+	return by
+}
+
+// awaits reports whether records are being restored at a position.
+func (r *Replica) awaits(at ring.Position) bool {
+	a := &r.visits.awaited
+	if !a.at(at) {
+		return false
+	}
+	for member, posts := range a.postsAt(at) {
+		if !slices.ContainsFunc(posts, func(id posting.ID) bool { return !r.holds(shard.KeyAt(at, id)) }) {
+			a.hearOfHome(member, at, false, nil)
+		}
+	}
+	return a.at(at)
 }
 
 // amend does nothing unless the member is restoring.
@@ -109,16 +151,18 @@ func (a *awaited) at(position ring.Position) bool {
 
 // awaitsRecordsOf reports whether an author's posts or cutoffs are being restored.
 func (r *Replica) awaitsRecordsOf(author posting.Key) bool {
-	a := &r.visits.awaited
-	return a.at(shard.Author(author, shard.Posts).Home) || a.at(shard.Author(author, shard.Recalls).Home)
+	return r.awaits(shard.Author(author, shard.Posts).Home) || r.awaits(shard.Author(author, shard.Recalls).Home)
 }
+
+// sortedCBOR gives the same bytes for the same promise.
+var sortedCBOR, _ = cbor.CoreDetEncOptions().EncMode()
 
 // encoded returns nil for a member that flags nothing.
 func (a *awaited) encoded(member peerid.ID) (encoded []byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if p := a.by[member]; len(p.Gaps)+len(p.Homes) > 0 && time.Since(p.heard) <= gapsKept {
-		encoded, _ = cbor.Marshal(p) // which cannot fail
+		encoded, _ = sortedCBOR.Marshal(p) // which cannot fail
 	}
 	return encoded
 }
@@ -158,7 +202,7 @@ func (r *Replica) eraseLapsedPromises() {
 func (r *Replica) hearRestorer(from peerid.Peer, said *wire.Bring) {
 	restoring := said.Restoring && r.lists(r.Overlay.Caller(from))
 	if said.Elsewhere {
-		r.visits.awaited.hearOfHome(from.ID, said.Span.Lo, restoring)
+		r.visits.awaited.hearOfHome(from.ID, said.Span.Lo, restoring, said.Posts)
 	} else {
 		r.visits.awaited.hear(from.ID, restoring)
 	}

@@ -93,7 +93,7 @@ func (k *handoverKeeper) serveFold(
 		return wire.Reply[wire.Tail]{}, shard.ErrMisplaced
 	}
 	role := k.r.RoleAt(lane.Position())
-	if !role.Current || role.Partial || k.mayLack(lane) || k.r.visits.awaited.at(lane.Position()) {
+	if !role.Current || role.Partial || k.mayLack(lane) || k.r.awaits(lane.Position()) {
 		return reply(role, request.Named, false, wire.Tail{}), nil
 	}
 	if fold.From == 0 {

@@ -31,7 +31,9 @@ func hasLateNote(tx store.Reader, entry shard.Key) bool {
 	return tx.Get(store.Meta, lateNote(entry)) != nil
 }
 
-func putLateNote(w store.Writer, note []byte) error { return w.Put(store.Meta, note, []byte{}) }
+// The note of a post that was here at the upgrade has a byte, and that of a copy has none.
+func putLateNote(w store.Writer, note []byte) error    { return w.Put(store.Meta, note, []byte{}) }
+func putOwnLateNote(w store.Writer, note []byte) error { return w.Put(store.Meta, note, []byte{1}) }
 
 func eraseLateNote(w store.Writer, note []byte) error { return w.Delete(store.Meta, note) }
 
@@ -53,7 +55,7 @@ func (r *Replica) changeLateNotes(entries []shard.Key, change func(w store.Write
 // putLateNotes is part of the update that keeps copies for which their sender does not vouch.
 func putLateNotes(w store.Writer, entries []shard.Entry) (err error) {
 	for i := range entries {
-		if e := &entries[i]; hasLateTerms(e) {
+		if e := &entries[i]; hasLateTerms(e) && !hasLateNote(w, e.Key()) {
 			err = cmp.Or(err, putLateNote(w, lateNote(e.Key())))
 		}
 	}
@@ -74,7 +76,7 @@ func (r *Replica) noteOldPosts() error {
 		})
 		return old
 	})
-	if err := cmp.Or(err, r.changeLateNotes(old, putLateNote)); err != nil {
+	if err := cmp.Or(err, r.changeLateNotes(old, putOwnLateNote)); err != nil {
 		return err
 	}
 	return r.Store.Update(MarkLateTermsNoted)
@@ -87,6 +89,11 @@ func lateNotesIn(tx store.Reader) (entries []shard.Key) {
 	return entries
 }
 
+func ownLateNotesIn(tx store.Reader) []shard.Key {
+	isOfCopy := func(entry shard.Key) bool { return len(tx.Get(store.Meta, lateNote(entry))) == 0 }
+	return slices.DeleteFunc(lateNotesIn(tx), isOfCopy)
+}
+
 // addLateTerms works the notes off, as they come.
 func (r *Replica) addLateTerms() {
 	for r.noteOldPosts() != nil {
@@ -94,6 +101,7 @@ func (r *Replica) addLateTerms() {
 			return
 		}
 	}
+	r.workers.Go(r.flagLateTerms)
 	for r.ctx.Err() == nil {
 		if left := store.Peek(r.Store, lateNotesIn); len(left) > 0 {
 			_ = r.changeLateNotes(r.Courier.Respell(r.ctx, left), eraseLateNote) // or else they are looked at again

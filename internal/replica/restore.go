@@ -27,16 +27,24 @@ func (r *Replica) lostAmong(ctx context.Context, children map[shard.Shard]postin
 	return lost
 }
 
-// tellHomes says whether this peer is restoring children of theirs. It may hold nothing that a visit would show them.
+// tellHome says whether this peer has records for it that no visit would show. It reports whether most have heard.
+func (r *Replica) tellHome(at ring.Position, restoring bool, posts ...posting.ID) bool {
+	if len(posts) > wire.MaxLacking {
+		posts = nil
+	}
+	round := r.beginBring(wire.Bring{Span: span{Lo: at, Hi: at}, Restoring: restoring, Elsewhere: true, Posts: posts})
+	defer round.Close()
+	for round.Next() {
+		if answers := round.Answers(); len(answers) > 0 && len(answers) >= len(answers[0].Set) {
+			return true
+		}
+	}
+	return len(round.Answers()) >= ring.Quorum
+}
+
 func (r *Replica) tellHomes(homes []ring.Position, restoring bool) {
 	for _, at := range homes {
-		round := r.beginBring(wire.Bring{Span: span{Lo: at, Hi: at}, Restoring: restoring, Elsewhere: true})
-		for round.Next() {
-			if len(round.Answers()) >= ring.Replicas {
-				break
-			}
-		}
-		round.Close()
+		r.tellHome(at, restoring)
 	}
 }
 

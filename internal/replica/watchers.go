@@ -152,7 +152,7 @@ func (r *Replica) serveWatch(ctx context.Context, from peerid.Peer, request wire
 	}
 	isHeld := func(at ring.Position) bool {
 		role := r.RoleAt(at)
-		return role.Current && !role.Partial && !r.visits.awaited.at(at)
+		return role.Current && !role.Partial && !r.awaits(at)
 	}
 	return r.watchers.keep(from, request, matcher, isHeld, r.Clock.Elapsed()), nil
 }

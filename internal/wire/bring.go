@@ -3,6 +3,7 @@ package wire
 import (
 	"github.com/murmur-search/murmur/internal/opcode"
 	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -31,6 +32,8 @@ type Bring struct {
 	Alibis []Alibi `cbor:"4,keyasint,omitzero"`
 	// Elsewhere makes Restoring about the home at Span.Lo, whose records it has in other shards. Nothing is compared.
 	Elsewhere bool `cbor:"5,keyasint,omitzero"`
+	// Posts are all that this home lacks, if the caller knows them and they are up to MaxLacking.
+	Posts []posting.ID `cbor:"6,keyasint,omitzero"`
 }
 
 // Brought is a replica's answer to a Bring.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 func (w *world) recallOf(id posting.ID) shard.Entry {
@@ -47,5 +48,26 @@ func TestARecallFindsItsPostWhereTheAuthorsShardHasSplit(t *testing.T) {
 		w.start()
 		time.Sleep(time.Minute)
 		w.expectNoPostOfTheWriter()
+	})
+}
+
+// The write was admitted before the purge and comes after it, as when the peer that sends an app's post sleeps.
+func TestAChildOfAnAuthorsShardRefusesAPostFromBeforeAPurge(t *testing.T) {
+	simulate(t, 20, func(w *world) {
+		child, date := w.splitWritersShard()
+		w.corrupt([]*device{w.writer})
+		w.start()
+		post, number := must(w.writersKey().Post(date, word)), posting.OrderAt(time.Now())
+		write := wire.Write{Shard: child, Record: post.Raw, Pass: w.admit(post)}
+		w.plantOnHolders(w.recallOf(posting.CutoffID(post.Author, posting.AnyDate, number)))
+		for _, write.Unheard = range []uint64{number, number + 1} {
+			for _, d := range w.replicas(child) {
+				request := wire.Request[wire.Write]{Body: write}
+				reply := must(wire.WriteMethod.Call(w.ctx, w.writer.Client().Endpoint, d.peer(), request))
+				if stored, heard := reply.Body.Outcome == wire.Stored, write.Unheard > number; stored != heard {
+					w.Fatalf("its device had heard of the purge: %t; it is stored: %t", heard, stored)
+				}
+			}
+		}
 	})
 }

@@ -117,21 +117,6 @@ func TestAnOldPostGainsItsLateTermsWhereItsAuthorsShardHasSplit(t *testing.T) {
 	})
 }
 
-// The word's replicas see what they would if nobody had written it.
-func TestKnownBugAnswersHaveNoFlagWhileOldPostsGainTheirLateTerms(t *testing.T) {
-	simulate(t, 8, func(w *world) {
-		w.rules.Period = time.Minute
-		posts := w.plantFirstRelease(3, 0)
-		w.start()
-		knownbug.Always(w.T, func() error {
-			if found, partial := w.search(w.reader, "obrien"); !partial && len(found) < len(posts) {
-				return fmt.Errorf("a whole answer has %d of %d posts", len(found), len(posts))
-			}
-			return nil
-		})
-	})
-}
-
 func TestADeleteWinsOverTheNewerSpellingsAtAnyMoment(t *testing.T) {
 	simulate(t, 8, func(w *world) {
 		w.rules.Period = time.Minute

@@ -141,3 +141,34 @@ func TestARestoredPostPassesTheCutoffsOfItsOwnSide(t *testing.T) {
 func TestKnownBugACutoffShutsOutASparedPostThatOnlyAWordsHolderRestores(t *testing.T) {
 	simulate(t, 12, func(w *world) { knownbug.Always(w.T, func() error { return w.restoreAfterItsCutoff(false) }) })
 }
+
+func TestAWordIsFlaggedWhileOldPostsGainItAsALateTerm(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		w.rules.Rate, w.rules.Period = 4, time.Minute
+		posts := w.plantFirstRelease(8, 0)
+		w.start()
+		if found, partial := w.search(w.reader, "obrien"); !partial {
+			w.Fatalf("a whole answer has %d of %d posts", len(found), len(posts))
+		}
+		w.expectFlagUntilFound("brien", len(posts), time.Second)
+		w.expectFlagUntilFound("obrien", len(posts), 8*time.Minute)
+	})
+}
+
+func TestKnownBugALateTermHasNoFlagWhileUnderThreeHoldersAreUpgraded(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		w.rules.Rate, w.rules.Period = 4, time.Minute
+		posts := w.plantFirstRelease(8, 0)
+		for _, d := range w.replicas(w.writersShard())[2:] {
+			d.upgraded = false
+		}
+		w.start()
+		time.Sleep(due)
+		knownbug.Always(w.T, func() error {
+			if found, partial := w.search(w.reader, "obrien"); !partial && len(found) < len(posts) {
+				return errors.New("a whole answer lacks posts")
+			}
+			return nil
+		})
+	})
+}

@@ -114,3 +114,33 @@ func TestKnownBugAPostThatWasAwayWaitsWhileItsShardIsInDoubt(t *testing.T) {
 		w.Drain(phone)
 	})
 }
+
+// The phone is offline from before the copy is made, and its side of the cut hears nothing of that.
+// It would have to wait just as long if there were no copy.
+func TestKnownBugAPostGetsPastThePurgeOfItsFoldersCopyInACut(t *testing.T) {
+	Long(t)
+	InWorld(t, 20, 100, func(t *testing.T, w *World) {
+		members := slices.Clone(w.Peers)
+		phone, copied := w.Phone(), w.Phone()
+		w.Save(phone, api.Draft{Text: "calm"})
+		sortFromHomeOf(Must(posting.ParseKey(Must(phone.Identities(w.Ctx))[0].Key)), members)
+		time.Sleep(time.Minute)
+		Offline(phone, true)
+		w.Kill(copied)
+		copied.Disk = phone.Disk.Snapshot()
+		w.BackUp(copied)()
+		w.Pend(phone, api.Draft{Text: "regret"})
+		time.Sleep(Due)
+		w.Purge(copied, api.Purge{All: true})
+		w.Kill(copied)
+		w.Part(members[:cutoffHolders], append(members[cutoffHolders:], phone))
+		Offline(phone, false)
+		time.Sleep(2 * time.Minute)
+		knownbug.Always(t, func() error {
+			if waiting := Must(phone.Pending(w.Ctx)); len(waiting) == 0 {
+				return errors.New("a post from before a purge is saved after it")
+			}
+			return nil
+		})
+	})
+}
