@@ -6,10 +6,12 @@
 
 **Cause.** Only the order of one member's work kept the two apart. Another restorer may finish first, and the purging device's rechecks put a cutoff back too.
 
-**Fix.** A post passes the cutoffs that its restorer holds beside it in the author's shard. Those are from its own side, where the purge could list it.
+**Fix.** A post passes the cutoffs that were written to its restorer while their side was alone, since their purges could list it.
+
+**What failed.** It first passed all that the restorer held. That let a post past the other side's purge in `TestASideThatRetiredTheRestBringsItsProfilesAndNoDeletedPost`.
 
 **Cost.** It then passes an earlier purge of the other side too, since cutoffs are passed by number.
 
-**Left.** A member that holds the post only under a word, or in a child, has no cutoffs. Every disk is then as it would be after a purge on the other side, which must keep the post out: `TestKnownBugACutoffShutsOutASparedPostThatOnlyAWordsHolderRestores`.
+**Left.** A member that holds the post only under a word, or in a child, has no cutoffs, and one that only copied them does not know their side. Every disk is then as it would be after a purge on the other side, which must keep the post out: `TestKnownBugACutoffShutsOutASparedPostThatOnlyAWordsHolderRestores`.
 
 **Test.** `TestARestoredPostPassesTheCutoffsOfItsOwnSide` fails without the fix.

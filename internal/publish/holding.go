@@ -55,13 +55,14 @@ func (h holding) with(tx store.Reader, e *shard.Entry) holding {
 	return h
 }
 
-// afterCutoffsBeside returns the order of a time from which a post passes the cutoffs that lie with it in its author's
-// shard, or 0. Their purges have listed it, and have left it.
+// afterCutoffsBeside returns the order of a time from which a post passes the cutoffs that were written beside it on
+// its side, or 0. Their purges have listed it, and have left it. One that was copied may be the other side's.
 func afterCutoffsBeside(tx store.Reader, post *posting.Record) (order uint64) {
 	recalls := shard.Author(post.Author, shard.Recalls).Home
 	first, last := shard.KeyAt(recalls, posting.ID{}), shard.KeyAt(recalls, shard.Top())
 	tx.Ascend(store.Postings, first[:], last[:], func(key, _ []byte) bool {
-		if _, id := shard.SplitKey(key); id.CutsOff(post.ID, 1) {
+		_, id := shard.SplitKey(key)
+		if id.CutsOff(post.ID, 1) && tx.Get(store.Meta, metakey.Backdated(shard.Key(key))) != nil {
 			order = max(order, id.Number()+uint64(posting.ClockSlack.Microseconds()))
 		}
 		return true

@@ -102,9 +102,10 @@ func (r *Replica) leadsTo(ctx context.Context, from, to shard.Shard, id posting.
 
 // noteBackdated keeps the time at which a post is written on a side that has started over, unless its date will do.
 // If it has to be restored, it passes the purges that began over ClockSlack before. So that time is put late enough
-// for those that its writer had heard of.
+// for those that its writer had heard of. A cutoff's note says that it is of this side.
 func (r *Replica) noteBackdated(e shard.Entry, w *wire.Write) error {
-	if e.Record.Kind != posting.Post || r.Overlay.Standing().StartedOver == 0 {
+	ownCutoff := e.Record.ID.IsCutoff() && !r.visits.wentOnAlone.Load()
+	if e.Record.Kind != posting.Post && !ownCutoff || r.Overlay.Standing().StartedOver == 0 {
 		return nil
 	}
 	heard := w.Unheard
@@ -115,7 +116,7 @@ func (r *Replica) noteBackdated(e shard.Entry, w *wire.Write) error {
 	if !r.recent(e.Record.ID) {
 		written = max(written, posting.OrderAt(r.Clock.Now()))
 	}
-	if written <= e.Record.ID.Order() {
+	if written <= e.Record.ID.Order() && !ownCutoff {
 		return nil
 	}
 	key, value := metakey.Backdated(e.Key()), binary.BigEndian.AppendUint64(nil, written)

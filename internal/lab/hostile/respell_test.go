@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/async"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"

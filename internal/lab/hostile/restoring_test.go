@@ -122,7 +122,13 @@ func (w *world) restoreAfterItsCutoff(holdsAuthorsShard bool) error {
 	if holdsAuthorsShard {
 		brought = []shard.Entry{{Shard: w.writersShard(), Record: post}, cutoff}
 	}
-	w.plantFromOwnSide(w.from(brought[0].Shard.Position())[10:11], brought...)
+	restorer := w.from(brought[0].Shard.Position())[10]
+	w.plantFromOwnSide([]*device{restorer}, brought...)
+	if holdsAuthorsShard {
+		w.check(restorer.store.Update(func(tx store.Writer) error {
+			return tx.Put(store.Meta, metakey.Backdated(cutoff.Key()), make([]byte, 8))
+		}))
+	}
 	w.start()
 	time.Sleep(4 * time.Minute)
 	if found, partial := w.search(w.reader, word); partial {
