@@ -48,7 +48,7 @@ func TestASidesPostsReachARangeOnTheFarSideOfTheRing(t *testing.T) {
 
 func TestOneThatOnceWasOnASideOfThreeCannotPlantAPostLater(t *testing.T) {
 	Long(t)
-	OverDays(t, 14, 0, func(_ *testing.T, c *Calendar) {
+	withoutLoans(t, 14, func(c *Calendar) {
 		three, _, heal := goOnAlone(c, "beacon")
 		c.Kill(three[1])
 		c.Kill(three[2])

@@ -1,6 +1,7 @@
 package cuts_test
 
 import (
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
@@ -10,10 +11,14 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/opcode"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // spareCopiesGo outlasts the time for which a copy outside the window is kept.
@@ -150,9 +155,27 @@ func TestASpareCopyGoesOnlyAsFarAsItsReplicasHoldIt(t *testing.T) {
 	})
 }
 
+// withoutLoans leaves a planted post no way in that keeps to its author's rate.
+func withoutLoans(t *testing.T, size int, test func(*Calendar)) {
+	OverDays(t, 0, 0, func(_ *testing.T, c *Calendar) {
+		c.Tune = func(cfg *node.Config) {
+			c.SetClock(cfg)
+			cfg.Intercept = func(_ context.Context, code uint8, _ peerid.Peer, _ any, next func() (any, error)) (any, error) {
+				if code == opcode.Lend {
+					return nil, transport.ErrBusy
+				}
+				return next()
+			}
+		}
+		c.Grow(size)
+		time.Sleep(2 * time.Minute)
+		test(c)
+	})
+}
+
 // A member that was away for a day gains no say over ranges that it did not hold, even with a second one.
 func TestTwoThatReturnCannotPlantAPost(t *testing.T) {
-	OverDays(t, 14, 0, func(_ *testing.T, c *Calendar) {
+	withoutLoans(t, 14, func(c *Calendar) {
 		plantDuringADayAway(c, c.RankedAt("beacon")[9:11], "beacon")
 		c.Expect("beacon")
 	})

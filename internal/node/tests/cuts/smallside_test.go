@@ -58,7 +58,7 @@ func TestAFewMembersAndTheirNewcomersSaveOnlyAfterALongCutHeals(t *testing.T) {
 
 // The newcomers of a network that has started over do not remember who was lost.
 func TestOneThatReturnsToNewcomersCannotPlantAPost(t *testing.T) {
-	OverDays(t, 16, 0, func(_ *testing.T, c *Calendar) {
+	withoutLoans(t, 16, func(c *Calendar) {
 		ranked := c.RankedAt("beacon")
 		planter := ranked[10]
 		c.KillAll(ranked[9:])
