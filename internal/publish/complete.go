@@ -167,6 +167,9 @@ func (j *job) deliverStored(deliveries []*delivery, admission *wire.Admission, w
 	record := j.record
 	// A purge's number is no lower than its time, so when the post was written tells which purges it comes after.
 	made := posting.FirstAt(max(written, record.ID.Order())).Time()
+	if slices.ContainsFunc(deliveries, func(d *delivery) bool { return d.saved }) {
+		made = j.Verifier.Now() // it shows already, and only in its author's shard can the next purge find it
+	}
 	j.caution.Store(&caution{Heard: posting.OrderAt(made.Add(-posting.ClockSlack))})
 	t := &ticket{pass: admission.Pass()}
 	if j.deliverAll(deliveries[:1], record, t) != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -63,6 +64,9 @@ func (r *Replica) reportedDuties() (duties standing.Duties, doubtful []doubtfulC
 			duties.Reported = append(duties.Reported, reported)
 		}
 	}
+	if _, found := r.visits.firstUnplaced(); found {
+		duties.Copies = append(duties.Copies, nil)
+	}
 	return duties, doubtful
 }
 
@@ -88,6 +92,9 @@ type Shortage struct {
 
 // Shortage returns the range with the fewest copies, of those that this peer holds and some replica has yet to copy.
 func (r *Replica) Shortage() (worst Shortage, found bool) {
+	if s, found := r.visits.firstUnplaced(); found {
+		return Shortage{s, 0, ring.Replicas}, true
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := r.Clock.Elapsed()

@@ -16,6 +16,7 @@ import (
 )
 
 // Replicas take no copies from a side that was away for under a day, so its members publish them anew.
+// So does any member that returns with copies which they refuse.
 
 // lostAmong returns the children that no hand-over leads to any more.
 func (r *Replica) lostAmong(ctx context.Context, children map[shard.Shard]posting.ID) (lost []shard.Shard) {
@@ -48,11 +49,15 @@ func (r *Replica) tellHomes(homes []ring.Position, restoring bool) {
 	}
 }
 
-// restore does so for the spans that were refused, and for the lost children.
-func (r *Replica) restore(ctx context.Context, lost spans, children []shard.Shard) {
-	for _, child := range children {
-		lost = lost.plus(span{Lo: child.Position(), Hi: child.Position()})
+func spansOfShards(shards []shard.Shard) (all spans) {
+	for _, s := range shards {
+		all = all.plus(span{Lo: s.Position(), Hi: s.Position()})
 	}
+	return all
+}
+
+// restore does so for what this peer has in some spans.
+func (r *Replica) restore(ctx context.Context, lost spans) {
 	r.Courier.Restore(ctx, func(s shard.Shard) bool { return lost.overlaps(span{Lo: s.Position(), Hi: s.Position()}) })
 }
 

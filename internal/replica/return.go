@@ -70,13 +70,16 @@ func (r *Replica) bringAfterReturns() {
 			return
 		}
 		began := r.Clock.Running()
-		if r.visits.wentOnAlone.Load() {
+		r.visits.unplaced.Store(new(spansOf(ring.Arc{})))
+		wentOnAlone := r.visits.wentOnAlone.Load()
+		if wentOnAlone {
 			if r.keepReturn(fromOwnSide); !r.restoreAll(began) {
 				continue
 			}
 			r.visits.wentOnAlone.Store(false)
 		}
-		if r.keepReturn(fromAway); r.bringAll(began) {
+		if r.keepReturn(fromAway); r.bringAll(began, wentOnAlone) {
+			r.visits.unplaced.Store(nil)
 			// If this fails, the next start makes one more tour.
 			_ = r.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, []byte(metakey.Returned)) })
 		}
@@ -116,10 +119,12 @@ func (r *Replica) restoreAll(began time.Duration) bool {
 				homes = append(homes, child.Home)
 			}
 		}
+		unplaced := all.minus(shown.held...).plus(spansOfShards(lost)...)
+		r.visits.unplaced.Store(&unplaced)
 		if r.tellHomes(homes, true); merged && !begun {
 			begun = true
 			restoring.Go(func() {
-				r.restore(ctx, all.minus(shown.held...), lost)
+				r.restore(ctx, unplaced)
 				restored.Raise()
 			})
 		}
@@ -132,18 +137,50 @@ func (r *Replica) restoreAll(began time.Duration) bool {
 }
 
 // bringAll goes on until quorums hold all that this peer does, or they would no longer take it.
-func (r *Replica) bringAll(began time.Duration) bool {
+// It restores what they refuse, unless that has just been done.
+func (r *Replica) bringAll(began time.Duration, restored bool) bool {
+	var restoring sync.WaitGroup
+	defer restoring.Wait()
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
 	t, todo := r.newTour(), spansOf(ring.Arc{})
-	return r.repeatPasses(began, nil, func(merged bool) bool {
-		shown := t.pass(todo)
-		if !merged {
-			return false
+	// unrestored is where it has yet to begin, and underWay where it has.
+	var unrestored, underWay spans
+	if !restored {
+		unrestored = todo
+	}
+	walked, ended := restored, async.NewSignal()
+	for {
+		last := false
+		goesOn := r.repeatPasses(began, ended, func(merged bool) bool {
+			shown := t.pass(todo)
+			if merged {
+				todo, unrestored = todo.minus(shown.held...), unrestored.minus(shown.held...)
+			}
+			if merged && len(underWay) == 0 {
+				underWay, unrestored = unrestored.minus(shown.pending...), unrestored.within(shown.pending)
+				if !walked && len(shown.pending) == 0 {
+					underWay, walked = underWay.plus(spansOfShards(r.lostAmong(ctx, r.children()))...), true
+				}
+				if lost := underWay; len(lost) > 0 {
+					restoring.Go(func() {
+						r.restore(ctx, lost)
+						ended.Raise()
+					})
+				}
+			}
+			if merged && len(shown.pending) == 0 {
+				t = r.newTour() // others may yet bear out what was refused
+			}
+			r.visits.unplaced.Store(new(unrestored.minus(shown.held...).plus(underWay...)))
+			last = merged && len(underWay) == 0 && (len(todo) == 0 || r.Clock.Running()-began > standing.LostAfter)
+			return last
+		})
+		if last || !goesOn {
+			return goesOn
 		}
-		if todo = todo.minus(shown.held...); len(shown.pending) == 0 {
-			t = r.newTour() // others may yet bear out what was refused
-		}
-		return len(todo) == 0 || r.Clock.Running()-began > standing.LostAfter
-	})
+		underWay = nil
+	}
 }
 
 // repeatPasses makes them ever more seldom, until one is the last or done is raised. It reports false if it is

@@ -61,7 +61,9 @@ type visits struct {
 	sideChanged async.Signal
 	// wentOnAlone says that it comes from a side that had started over, and has yet to restore what that saved.
 	wentOnAlone atomic.Bool
-	awaited     awaited
+	// unplaced is where it has returned with entries that no quorum is known to hold.
+	unplaced atomic.Pointer[spans]
+	awaited  awaited
 
 	mu  sync.Mutex
 	all map[visitKey]*visit
@@ -178,6 +180,13 @@ func (vs *visits) flag(s span) (unflag func()) {
 			return slices.Delete(vs.copying, i, i+1)
 		})
 	}
+}
+
+func (vs *visits) firstUnplaced() (s span, found bool) {
+	if unplaced := vs.unplaced.Load(); unplaced != nil && len(*unplaced) > 0 {
+		return (*unplaced)[0], true
+	}
+	return s, false
 }
 
 func (vs *visits) flagged(p ring.Position) bool {

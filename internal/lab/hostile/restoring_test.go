@@ -3,9 +3,11 @@ package hostile
 import (
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -20,10 +22,14 @@ func (w *world) plantFromOwnSide(members []*device, entries ...shard.Entry) {
 		w.plant(members, e)
 	}
 	for _, d := range members {
-		w.check(d.store.Update(func(tx store.Writer) error {
-			return tx.Put(store.Meta, []byte(metakey.Returned), []byte{2})
-		}))
+		w.noteReturn(d, 2)
 	}
+}
+
+func (w *world) noteReturn(d *device, note byte) {
+	w.check(d.store.Update(func(tx store.Writer) error {
+		return tx.Put(store.Meta, []byte(metakey.Returned), []byte{note})
+	}))
 }
 
 // expectFlagUntilFound allows no whole answer that lacks a post, and no flag at the end.
@@ -177,4 +183,40 @@ func TestKnownBugALateTermHasNoFlagWhileUnderThreeHoldersAreUpgraded(t *testing.
 			return nil
 		})
 	})
+}
+
+// A purge lists only the author's shard, so it could never delete a post that a word alone has.
+func TestAPostThatAWordShowsIsRestoredPastACutoff(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.rules.Period = time.Minute
+		post := must(w.writersKey().Post(time.Now().Add(-time.Hour), word))
+		cutoff := w.recallOf(posting.CutoffID(post.Author, posting.AnyDate, posting.OrderAt(time.Now())))
+		w.plantOnHolders(cutoff, shard.Entry{Shard: wordShard(), Record: post})
+		w.plantFromOwnSide(w.from(w.writersShard().Home)[10:11], shard.Entry{Shard: w.writersShard(), Record: post})
+		w.start()
+		time.Sleep(4 * time.Minute)
+		w.expectFlagUntilFound("from:"+post.Author.String(), 1, time.Second)
+	})
+}
+
+func TestAMemberThatHasYetToRestoreSaysSoAndRunsOn(t *testing.T) {
+	for name, note := range map[string]byte{"from a day away": 1, "from its own side": 2} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 12, func(w *world) {
+				w.rules.Period = time.Minute
+				post, last := must(w.writersKey().Post(time.Now().Add(-time.Hour), word)), w.from(wordShard().Home)[10]
+				w.plant([]*device{last}, shard.Entry{Shard: wordShard(), Record: post})
+				w.noteReturn(last, note)
+				w.start()
+				time.Sleep(3 * due)
+				isShortage := func(p api.Problem) bool { return p.Code == "short_of_copies" }
+				if !slices.ContainsFunc(must(last.Status(w.ctx)).Problems, isShortage) {
+					w.Error("its status names no shortage")
+				}
+				w.check(last.Shutdown(w.ctx))
+				time.Sleep(due)
+				w.expectFlagUntilFound(word, 1, time.Minute)
+			})
+		})
+	}
 }
