@@ -16,6 +16,7 @@ import (
 )
 
 // Replicas take no copies from a side that was away for under a day, so its members publish them anew.
+// So does any member that returns with copies which they refuse.
 
 // lostAmong returns the children that no hand-over leads to any more.
 func (r *Replica) lostAmong(ctx context.Context, children map[shard.Shard]posting.ID) (lost []shard.Shard) {
@@ -27,24 +28,36 @@ func (r *Replica) lostAmong(ctx context.Context, children map[shard.Shard]postin
 	return lost
 }
 
-// tellHomes says whether this peer is restoring children of theirs. It may hold nothing that a visit would show them.
+// tellHome says whether this peer has records for it that no visit would show. It reports whether most have heard.
+func (r *Replica) tellHome(at ring.Position, restoring bool, posts ...posting.ID) bool {
+	if len(posts) > wire.MaxLacking {
+		posts = nil
+	}
+	round := r.beginBring(wire.Bring{Span: span{Lo: at, Hi: at}, Restoring: restoring, Elsewhere: true, Posts: posts})
+	defer round.Close()
+	for round.Next() {
+		if answers := round.Answers(); len(answers) > 0 && len(answers) >= len(answers[0].Set) {
+			return true
+		}
+	}
+	return len(round.Answers()) >= ring.Quorum
+}
+
 func (r *Replica) tellHomes(homes []ring.Position, restoring bool) {
 	for _, at := range homes {
-		round := r.beginBring(wire.Bring{Span: span{Lo: at, Hi: at}, Restoring: restoring, Elsewhere: true})
-		for round.Next() {
-			if len(round.Answers()) >= ring.Replicas {
-				break
-			}
-		}
-		round.Close()
+		r.tellHome(at, restoring)
 	}
 }
 
-// restore does so for the spans that were refused, and for the lost children.
-func (r *Replica) restore(ctx context.Context, lost spans, children []shard.Shard) {
-	for _, child := range children {
-		lost = lost.plus(span{Lo: child.Position(), Hi: child.Position()})
+func spansOfShards(shards []shard.Shard) (all spans) {
+	for _, s := range shards {
+		all = all.plus(span{Lo: s.Position(), Hi: s.Position()})
 	}
+	return all
+}
+
+// restore does so for what this peer has in some spans.
+func (r *Replica) restore(ctx context.Context, lost spans) {
 	r.Courier.Restore(ctx, func(s shard.Shard) bool { return lost.overlaps(span{Lo: s.Position(), Hi: s.Position()}) })
 }
 
@@ -94,9 +107,10 @@ func (r *Replica) leadsTo(ctx context.Context, from, to shard.Shard, id posting.
 
 // noteBackdated keeps the time at which a post is written on a side that has started over, unless its date will do.
 // If it has to be restored, it passes the purges that began over ClockSlack before. So that time is put late enough
-// for those that its writer had heard of.
+// for those that its writer had heard of. A cutoff's note says that it is of this side.
 func (r *Replica) noteBackdated(e shard.Entry, w *wire.Write) error {
-	if e.Record.Kind != posting.Post || r.Overlay.Standing().StartedOver == 0 {
+	ownCutoff := e.Record.ID.IsCutoff() && !r.visits.wentOnAlone.Load()
+	if e.Record.Kind != posting.Post && !ownCutoff || r.Overlay.Standing().StartedOver == 0 {
 		return nil
 	}
 	heard := w.Unheard
@@ -107,7 +121,7 @@ func (r *Replica) noteBackdated(e shard.Entry, w *wire.Write) error {
 	if !r.recent(e.Record.ID) {
 		written = max(written, posting.OrderAt(r.Clock.Now()))
 	}
-	if written <= e.Record.ID.Order() {
+	if written <= e.Record.ID.Order() && !ownCutoff {
 		return nil
 	}
 	key, value := metakey.Backdated(e.Key()), binary.BigEndian.AppendUint64(nil, written)
