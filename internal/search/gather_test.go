@@ -206,7 +206,7 @@ func (p *player) result(verb string, from peerid.Peer) *quorum.Result[wire.Page]
 	if to.Role == wire.AsRelay {
 		must(0, p.g.offered.takeRelayed(p.Context(), page))
 	} else {
-		must(0, p.g.pool.take(p.Context(), page, posting.ID{}, shard.Top()))
+		must(0, p.g.pool.verify(p.Context(), page))
 	}
 	return result
 }

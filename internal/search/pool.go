@@ -27,6 +27,8 @@ type pool struct {
 	// known holds what need not be verified again, whether or not a page of this search has listed it.
 	known  map[wire.Ref]*posting.Record
 	newest map[posting.ID]version
+	// sent are verified, but no holder has listed them yet. An author can make several with one reference.
+	sent map[wire.Ref][]*posting.Record
 	// strays are valid records that the term's shards cannot hold.
 	strays map[wire.Ref]bool
 	// horizon is the nearest of those of its pages of people, and ranks are what rankOf has worked out.
@@ -44,20 +46,24 @@ func (r *Reader) newPool(home shard.Shard, matcher *shard.Matcher, low, high pos
 	return &pool{
 		verifier: r.Verifier, home: home, matcher: matcher, low: low, high: high,
 		known: map[wire.Ref]*posting.Record{}, newest: map[posting.ID]version{}, strays: map[wire.Ref]bool{},
+		sent: map[wire.Ref][]*posting.Record{},
 	}
 }
 
 func refOf(r *posting.Record) wire.Ref { return wire.RefOf(r.ID, r.Sum) }
 
 // take is the only way in for what other peers send. It verifies a page's records and adds those that
-// the term's shards can hold. Any bad one condemns the page. Those outside the
-// range that was asked for, or not among the only IDs that were, are left, since the other pages do not say what supersedes them.
+// the term's shards can hold. Any bad one condemns the page.
 func (p *pool) take(ctx context.Context, page *wire.Page, low, high posting.ID, only ...posting.ID) error {
-	add := func(r *posting.Record) {
-		if r.ID.Compare(low) >= 0 && r.ID.Compare(high) <= 0 && (len(only) == 0 || slices.Contains(only, r.ID)) {
-			p.add(r)
-		}
+	err := p.verify(ctx, page)
+	if err == nil {
+		p.admit(page.Listed, low, high, only)
 	}
+	return err
+}
+
+// verify is the first half of take, for a page whose sender may be no holder.
+func (p *pool) verify(ctx context.Context, page *wire.Page) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	page.Listed = slices.Grow(slices.Clip(page.Refs), len(page.Records))
@@ -68,8 +74,7 @@ func (p *pool) take(ctx context.Context, page *wire.Page, low, high posting.ID, 
 			return err
 		}
 		page.Listed = append(page.Listed, refOf(record))
-		if known := p.known[refOf(record)]; known != nil && known.Sum == record.Sum {
-			add(known)
+		if slices.ContainsFunc(p.verified(refOf(record)), func(r *posting.Record) bool { return r.Sum == record.Sum }) {
 			continue
 		}
 		if record.Kind == posting.Claim || record.Kind == posting.Post && !p.matcher.Match(record) {
@@ -86,15 +91,33 @@ func (p *pool) take(ctx context.Context, page *wire.Page, low, high posting.ID, 
 			p.strays[refOf(record)] = true
 			continue
 		}
-		p.known[refOf(record)] = record
-		add(record)
-	}
-	for _, ref := range page.Refs {
-		if known := p.known[ref]; known != nil {
-			add(known)
-		}
+		p.sent[refOf(record)] = append(p.verified(refOf(record)), record)
 	}
 	return nil
+}
+
+// admit is the second half. Records outside the range that was asked for, or not among the only IDs that were,
+// are left, since the other pages do not say what supersedes them.
+func (p *pool) admit(listed wire.Refs, low, high posting.ID, only []posting.ID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, ref := range listed {
+		for _, r := range p.verified(ref) {
+			p.known[ref] = r
+			if r.ID.Compare(low) >= 0 && r.ID.Compare(high) <= 0 && (len(only) == 0 || slices.Contains(only, r.ID)) {
+				p.add(r)
+			}
+		}
+		delete(p.sent, ref)
+	}
+}
+
+// verified returns the records that have been sent with a reference, or else the one that is known.
+func (p *pool) verified(ref wire.Ref) []*posting.Record {
+	if known := p.known[ref]; known != nil && len(p.sent[ref]) == 0 {
+		return []*posting.Record{known}
+	}
+	return p.sent[ref]
 }
 
 func (p *pool) add(r *posting.Record) {

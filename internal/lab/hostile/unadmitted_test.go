@@ -14,6 +14,7 @@ import (
 	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -97,6 +98,9 @@ func TestKnownBugOneRelayFillsAHotPageWithPostsThatWereNeverAdmitted(t *testing.
 				if c.from.ID == w.reader.peer().ID && (liar.CompareAndSwap(nil, c.agent) || liar.Load() == c.agent) {
 					return w.freshPage(c), nil
 				}
+				if c.from.ID == w.reader.peer().ID {
+					async.Sleep(c.ctx, honestDelay)
+				}
 				return c.honest()
 			})})
 			w.start()
@@ -111,5 +115,40 @@ func TestKnownBugOneRelayFillsAHotPageWithPostsThatWereNeverAdmitted(t *testing.
 			}
 		})
 		return bug
+	})
+}
+
+func TestAPeerThatOneContactCallsAReplicaPutsNoPostInAWholeAnswer(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		var asked atomic.Bool
+		liar := w.from(wordShard().Position())[overlay.RoutePeers]
+		var lies atomic.Bool // the first contact of each search, so that the test needs no luck
+		w.corrupt(w.members, []trick{on(overlay.LookupMethod, func(c lookupCall) (overlay.LookupReply, error) {
+			reply, err := c.honest()
+			if c.request.Pos == wordShard().Position() && len(reply.Peers) == overlay.RoutePeers && lies.Swap(false) {
+				reply.Peers = slices.Replace(slices.Clone(reply.Peers), ring.Replicas-1, ring.Replicas, liar.peer())
+				reply.Note = nil // or the reader would wait for a letter
+			} else {
+				async.Sleep(c.ctx, honestDelay)
+			}
+			return reply, err
+		}), on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+			if c.agent == liar.agent {
+				asked.Store(true)
+				return w.freshPage(c), nil
+			}
+			async.Sleep(c.ctx, 5*honestDelay)
+			return c.honest()
+		})})
+		w.start()
+		saved := w.publish(3)
+		time.Sleep(due)
+		for range 5 {
+			lies.Store(true)
+			w.check(w.showsUnadmitted(saved))
+		}
+		if !asked.Load() {
+			w.Error("the liar was never asked")
+		}
 	})
 }
