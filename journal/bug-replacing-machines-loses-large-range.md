@@ -27,6 +27,6 @@ Peers that stop together go in the order in which they began, so the earliest th
 **Cost.** A stop can take as long as a copy, and a service manager's own limit must be lifted.
 With a range of 103 MB on real processes, the seven stops took 0, 2, 33, 4, 554, 2 and 235 s. No post was lost, and no answer was flagged afterwards.
 
-**What is left.** A peer that is cut off for 45 s while it waits takes the network for stopped, and exits with that warning. So the guide keeps its folder until no peer names a problem.
+**What was left.** A peer that was cut off for 45 s while it waited took the network for stopped, and exited. [That is fixed](bug-cut-ends-a-wait-with-last-copies.md).
 
 **Tests.** `TestStoppingEveryHolderOfALargeRangeLosesNothing`, `TestKillingEveryHolderOfALargeRangeAsStatusAllowsLosesNothing` and `TestWhoWaitsForItsCopyToBeTakenOver`.

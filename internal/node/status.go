@@ -139,7 +139,8 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 				short.Copies, short.Replicas, fraction(short.Lo), fraction(short.Hi)),
 			"Kill no peer, and remove no stopped peer's folder, until this has passed.")
 	}
-	report(role == api.Storing && o.Sizes().Members < 3, "too_few_peers", "The network has fewer than three storing peers, so posts stay pending, and after a restart answers are marked partial.",
+	report(role == api.Storing && o.Sizes().Members < 3, "too_few_peers",
+		"The network has fewer than three storing peers, so posts stay pending, and answers may be marked partial.",
 		"Start more peers with --join.")
 	report(health.DiskFull || n.cfg.Store.Full(), "disk_full", "The disk is full, so the peer takes no new posts or postings, and shows no profile that it has not seen before.", "Free some space, or raise --max-disk.")
 	report(skew.Abs() > noticeableSkew, "clock_wrong", fmt.Sprintf("This device's clock is %s off the network's, which the peer uses instead.", skew.Abs().Round(time.Second)),

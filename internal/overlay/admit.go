@@ -200,6 +200,9 @@ func (o *Overlay) admit(e *entry) {
 	}
 	o.table.put(e)
 	o.tableChangedAt(e)
+	if len(o.table.live) >= ring.Quorum {
+		o.restart.founding.Store(false)
+	}
 	if o.footing.admitted++; 32*o.footing.admitted > len(o.table.live) {
 		o.wakeRounds.Raise() // until they are in the baseline, all depend on those who were there before
 	}

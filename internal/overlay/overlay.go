@@ -121,7 +121,7 @@ func New(cfg Config) (*Overlay, error) {
 		o.tasks.TryGo(o.keepStanding)
 		o.tasks.TryGo(o.keepReachable)
 	}
-	if o.Unconfirmed() && !o.restart.seedsMet {
+	if o.restart.unconfirmed.Load() && !o.restart.seedsMet {
 		o.tasks.TryGo(o.meetSeeds)
 	}
 	return o, nil
@@ -144,6 +144,7 @@ func (o *Overlay) start() error {
 	founding := saved == nil && o.cfg.Founder && !o.cfg.ClientOnly
 	if founding {
 		o.found()
+		o.restart.founding.Store(true)
 	} else if saved != nil {
 		o.restore(saved)
 		o.restart.unconfirmed.Store(!o.cfg.ClientOnly && o.wasMember())

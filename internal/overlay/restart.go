@@ -14,6 +14,7 @@ import (
 // A disk from the days when the network had one, two or three members is whole by its own baseline, alone or with
 // one other. So a restarted peer vouches for nothing until it has merged views with its seeds and with a quorum
 // of members, itself included, and has then found a level again.
+// The oldest such disk is an empty one, on which a founder begins anew. So that waits for a quorum too.
 
 // seedTime is how long the seeds get to answer after a restart.
 const seedTime = 3 * time.Second
@@ -21,12 +22,15 @@ const seedTime = 3 * time.Second
 // restart is how far a restarted peer has got with that.
 type restart struct {
 	unconfirmed atomic.Bool // read without the lock
+	founding    atomic.Bool // likewise
 	seedsMet    bool
 	met         []peerid.ID // members that it has merged near views with
 }
 
 // Unconfirmed reports whether this peer's standing may rest on an old disk alone.
-func (o *Overlay) Unconfirmed() bool { return o.restart.unconfirmed.Load() }
+func (o *Overlay) Unconfirmed() bool {
+	return o.restart.unconfirmed.Load() || o.restart.founding.Load()
+}
 
 // informed reports whether a census that begins now can confirm the peer.
 func (r *restart) informed() bool { return r.seedsMet && len(r.met) == ring.Quorum-1 }
@@ -58,14 +62,14 @@ func (o *Overlay) noteMerge(with peerid.ID) {
 func (o *Overlay) advanceRestart(step func(*restart)) {
 	r := &o.restart
 	before := r.informed()
-	if step(r); o.Unconfirmed() && r.informed() && !before {
+	if step(r); r.unconfirmed.Load() && r.informed() && !before {
 		o.wakeRounds.Raise()
 	}
 }
 
 // mayConfirm precedes a census, and reports whether that can confirm the peer.
 func (o *Overlay) mayConfirm(ctx context.Context) bool {
-	if !o.Unconfirmed() {
+	if !o.restart.unconfirmed.Load() {
 		return false
 	}
 	o.mu.Lock()

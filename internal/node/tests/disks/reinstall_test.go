@@ -1,12 +1,14 @@
 package disks_test
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/invitation"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
@@ -91,4 +93,41 @@ func TestAClosedFounderAtAMembersOldAddressBlamesNobody(t *testing.T) {
 			}
 		}
 	})
+}
+
+// No member need call for minutes, so the flag cannot wait for that.
+func TestAFounderThatHasLostItsFolderFlagsItsAnswers(t *testing.T) {
+	OverDays(t, 5, 0, func(t *testing.T, c *Calendar) {
+		for _, start := range []func() *Peer{func() *Peer { return refound(c) }, c.Phone, c.Add} {
+			reader := start()
+			if time.Sleep(Due); c.WrongAnswers(reader, []string{"fete"}, 1) > 0 {
+				t.Error("a whole answer lacks a saved post")
+			}
+		}
+	})
+}
+
+// The three see what they would in TestCallsFromAnotherNetworkDoNotStopATrueFounder.
+func TestKnownBugNewcomersJoinAFoundersSecondNetwork(t *testing.T) {
+	OverDays(t, 5, 0, func(t *testing.T, c *Calendar) {
+		founder := refound(c)
+		c.Grow(2)
+		time.Sleep(Due)
+		knownbug.Always(t, func() error {
+			if c.WrongAnswers(founder, []string{"fete"}, 1) > 0 {
+				return errors.New("a whole answer lacks a post of the first network")
+			}
+			return nil
+		})
+	})
+}
+
+// refound saves a post, and then starts the founder on an empty folder.
+func refound(c *Calendar) (founder *Peer) {
+	founder = c.Peers[0]
+	c.Save(c.Peers[1], api.Draft{Text: "fete"})
+	c.Kill(founder)
+	founder.Disk = simdisk.NewDisk()
+	c.Start(founder)
+	return founder
 }
