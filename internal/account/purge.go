@@ -162,6 +162,14 @@ func (a *Account) resumePurges() {
 	for _, p := range a.purges.list() {
 		a.startPurge(p)
 	}
+	var orders []purgeOrder
+	_ = a.store.View(func(tx store.Reader) (err error) { // loadPurges has just read them
+		orders, err = ordersIn(tx)
+		return err
+	})
+	for _, order := range orders {
+		a.tellCancel(order)
+	}
 }
 
 func (a *Account) newPurge(tx store.Reader, order purgeOrder) *purge {
@@ -191,6 +199,7 @@ func (a *Account) movePurge(order purgeOrder) error {
 			a.startPurge(p)
 		}
 	}
+	a.tellCancel(order)
 	return nil
 }
 

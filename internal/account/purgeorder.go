@@ -64,6 +64,11 @@ type purgeOrder struct {
 	Leaving bool `cbor:"8,keyasint,omitzero"`
 	// Restored says that it was found in what may be a copy of the folder.
 	Restored bool `cbor:"13,keyasint,omitzero"`
+	// Unchecked says that a start has found it running, and has yet to ask whether it was cancelled.
+	Unchecked bool `cbor:"-"`
+	// Untold says that the author's shard has yet to save its cancel. Cancels counts those that it has met there.
+	Untold  bool `cbor:"30,keyasint,omitzero"`
+	Cancels int  `cbor:"31,keyasint,omitzero"`
 	// Deleted is brought up to date with each stage. Spared counts the posts that are left to other imports.
 	Deleted int `cbor:"9,keyasint,omitzero"`
 	Spared  int `cbor:"10,keyasint,omitzero"`
@@ -163,12 +168,26 @@ func (o purgeOrder) confirmed() purgeOrder {
 	} else {
 		o.Restored, o.Cutoff = false, posting.ID{}
 	}
-	o.Stage = running
+	o.Stage, o.Unchecked = running, false
 	return o
 }
 
 func (o purgeOrder) cancelled() purgeOrder {
-	o.Stage, o.Listed = cancelled, nil
+	o.Stage, o.Listed, o.Untold = cancelled, nil, true
+	return o
+}
+
+// cancelNote is what the author's shard keeps of the order's cancel.
+func (o purgeOrder) cancelNote() posting.ID {
+	return posting.NoteID(o.Author, fmt.Appendf(nil, "cancel %s %d %d", o.id(), o.Accepted, o.Cancels))
+}
+
+// checked takes in whether the author's shard has that note. If so, the folder is a copy.
+func (o purgeOrder) checked(wasCancelled bool) purgeOrder {
+	if o.Unchecked = false; wasCancelled {
+		o.Cancels++ // so that the member's word overrules this one for good
+		return o.copied()
+	}
 	return o
 }
 
@@ -183,7 +202,7 @@ func (o purgeOrder) copied() purgeOrder {
 // resumed returns an order that a start has found. A snapshot passes for a restart, and its leaving may have been
 // cancelled since. So that one takes only what is older than it, until it is asked for again.
 func (o purgeOrder) resumed() purgeOrder {
-	o.Restored = o.Restored || o.Stage == running && o.Leaving
+	o.Restored, o.Unchecked = o.Restored || o.Stage == running && o.Leaving, o.Stage == running
 	if o.Stage == unconfirmed && o.Own == endless { // as the fourth release upgraded one that had no date
 		o.Own = max(o.Until, uint64(o.Accepted))
 	}
@@ -273,10 +292,14 @@ const (
 	deletingSaved
 	// deletingOwn comes last, since the posts in the outbox are barred meanwhile. It ends with the order done.
 	deletingOwn
+	// checking comes before all others after a start. It ends with the order replaced by a checked one.
+	checking
 )
 
 func (o purgeOrder) firstStep() purgeStep {
 	switch {
+	case o.Unchecked:
+		return checking
 	case o.Import != "":
 		return deletingSaved
 	case o.Answered:

@@ -53,6 +53,8 @@ func (r *purgeRun) take(ctx context.Context, step purgeStep) error {
 		return errUnlisted
 	}
 	switch step {
+	case checking:
+		return r.checkForCancel(ctx)
 	case surveying:
 		if seen := a.survey(ctx, r.Author); seen != nil {
 			return a.replacePurge(r.purge, r.reached(*seen))

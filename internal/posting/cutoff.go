@@ -1,6 +1,9 @@
 package posting
 
-import "encoding/binary"
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
 
 // A cutoff is an author's word to its own devices: hold back the posts that you took before you heard of this.
 // It is a tombstone whose ID has a label in place of a post's hash. A purge's has a number above all before it:
@@ -28,6 +31,13 @@ func (id ID) Redated() ID {
 	binary.BigEndian.PutUint64(id[:], 1)
 	copy(id[20:], redatedLabel)
 	return id
+}
+
+// NoteID returns the ID of a cutoff that holds back no post, and only shows that its author has signed a name.
+func NoteID(author Key, name []byte) ID {
+	id, sum := postID(0, author, Sum{}), sha256.Sum256(name)
+	copy(id[20:], sum[:])
+	return id.Redated()
 }
 
 func (id ID) label() string { return string(id[20:25]) }
