@@ -29,7 +29,8 @@ func (r *Replica) Duties(ctx context.Context) standing.Duties {
 	return duties
 }
 
-// doubtfulCopy is a partner's, of the nth range of some duties. Its set may have re-formed without this peer's posts.
+// doubtfulCopy is a replica's, of the nth range of some duties. Its set may have re-formed without this peer's posts,
+// or this peer's disk is too full for it to follow the replica's reports.
 type doubtfulCopy struct {
 	span
 	nth    int
@@ -38,32 +39,41 @@ type doubtfulCopy struct {
 }
 
 func (r *Replica) reportedDuties() (duties standing.Duties, doubtful []doubtfulCopy) {
+	view := r.Overlay.View()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	duties.Sets = r.ownSets()
 	for _, s := range r.table.Load().stretches {
-		if !s.held() {
-			continue
-		}
-		var holders, reported []peerid.ID
-		for id, p := range r.partners {
-			switch {
-			case p.source.lying():
-				continue
-			case p.reportsAllOf(s.span, hasWholeCopy):
-				holders = append(holders, id)
-			case p.leasedOn(s.span):
-				doubtful = append(doubtful, doubtfulCopy{span: s.span, nth: len(duties.Copies), holder: p.peer})
+		// A table that cannot be saved keeps the bounds of earlier sets.
+		for rest := (spans{s.span}); s.held() && len(rest) > 0; {
+			part, replicas := rest[0], lease.Set(nil)
+			if view.Covers(part.Lo) && len(view.Members) > 0 {
+				replicas = setAt(view, part.Lo).Replicas()
+				part = r.upToMember(part, replicas)
 			}
-			if p.reportsAllOf(s.span, hadWholeCopy) {
-				reported = append(reported, id)
+			holders := r.partnersThat(part, hasWholeCopy)
+			for _, replica := range replicas {
+				if replica.ID != r.self && !slices.Contains(holders, replica.ID) {
+					doubtful = append(doubtful, doubtfulCopy{span: part, nth: len(duties.Copies), holder: replica})
+				}
 			}
-		}
-		if duties.Copies = append(duties.Copies, holders); s.Active {
-			duties.Reported = append(duties.Reported, reported)
+			if duties.Copies = append(duties.Copies, holders); s.Active {
+				duties.Reported = append(duties.Reported, r.partnersThat(part, hadWholeCopy))
+			}
+			rest = rest.minus(part)
 		}
 	}
 	return duties, doubtful
+}
+
+// partnersThat needs Replica.mu.
+func (r *Replica) partnersThat(s span, say func(*wire.Stretch) bool) (ids []peerid.ID) {
+	for id, p := range r.partners {
+		if p.reportsAllOf(s, say) && !p.source.lying() {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 func hasWholeCopy(s *wire.Stretch) bool { return s.Leased && hadWholeCopy(s) && !s.History.Partial() }
@@ -76,8 +86,9 @@ func (r *Replica) holdsAllOfOurs(ctx context.Context, replica peerid.Peer, s spa
 	defer cancel()
 	bring := wire.Bring{Span: s, Restoring: r.visits.wentOnAlone.Load()}
 	reply, err := wire.BringMethod.Call(ctx, r.Endpoint, replica, wire.Request[wire.Bring]{Body: bring})
-	return err == nil && reply.Serving && reply.Body.Done && len(reply.Body.Lacking) == 0 &&
-		len(reply.Set) > 0 && r.upToMember(s, reply.Set) == s
+	// What a replica with no flag has refused was never saved, or has moved on.
+	whole := reply.Body.Done && (len(reply.Body.Lacking) == 0 || !reply.Body.Partial)
+	return err == nil && reply.Serving && whole && len(reply.Set) > 0 && r.upToMember(s, reply.Set) == s
 }
 
 // Shortage is a range of which some replicas have no whole copy yet.

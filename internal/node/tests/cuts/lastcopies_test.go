@@ -1,6 +1,7 @@
 package cuts_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -100,4 +101,23 @@ func TestAPeerThatIsCutOffWithNoLastCopyStopsAtOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAPeerThatIsRestartedOnAFullDiskStops(t *testing.T) {
+	InWorld(t, 6, 1000, func(t *testing.T, w *World) {
+		p := w.Peers[5]
+		w.SaveAllOverTheRing()
+		w.Kill(p)
+		w.Grow(1)
+		time.Sleep(time.Minute)
+		p.Disk.SetFull(true)
+		w.Start(p)
+		time.Sleep(Due)
+		ctx, cancel := context.WithTimeout(w.Ctx, 30*time.Second)
+		defer cancel()
+		_ = p.Shutdown(ctx) // it has no room for its tables
+		if p.Up = false; ctx.Err() != nil {
+			t.Error("it waits for copies that the others have")
+		}
+	})
 }
