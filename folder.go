@@ -43,7 +43,7 @@ func (cfg Config) openFolder() (store.Store, error) {
 	if err != nil { // a full disk must not stop the start
 		log.Warn("cannot mark the folder, so a restored copy of it may go unnoticed", "err", err)
 	}
-	return st, nil
+	return copymark.Keep(cfg.Dir, st), nil
 }
 
 // MarkLatest gives the operator's word that a stopped peer's folder has all that the peer ever saved, and that

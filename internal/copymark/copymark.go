@@ -49,7 +49,9 @@ func Put(dir string, st store.Store) error {
 	err = store.UpdateFromReserve(st, func(w store.Writer) error {
 		return w.Put(store.Meta, []byte(metakey.FolderMark), []byte(mark))
 	})
-	if err != nil {
+	if errors.Is(err, store.ErrFull) { // after any other failure the store may yet name it
+		return errors.Join(err, os.Remove(filepath.Join(dir, name)))
+	} else if err != nil {
 		return err
 	}
 	for _, other := range older {
