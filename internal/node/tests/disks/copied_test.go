@@ -155,20 +155,21 @@ func TestThePurgeOfAnOriginalStopsAPostThatIsPendingOnItsCopy(t *testing.T) {
 	})
 }
 
-// A snapshot passes for a restart, and cannot know of a later cancel.
+// A snapshot passes for a restart, and cannot know of a cancel that never left the device.
 func TestASnapshotOfACancelledLeavingSparesLaterPosts(t *testing.T) {
 	InWorld(t, 6, 100, func(t *testing.T, w *World) {
 		phone := w.Phone()
 		w.Save(phone, api.Draft{Text: "tide"})
+		laptop := w.LaptopOf(phone)
 		Offline(phone, true)
 		begun := Must(phone.DeletePosts(w.Ctx, api.Purge{All: true, Leave: true}))
 		snapshot := phone.Disk.Snapshot()
 		Must(phone.Cancel(w.Ctx, Must(phone.Pending(w.Ctx))[0].ID))
+		w.Kill(phone)
 		Offline(phone, false)
 		time.Sleep(time.Minute)
-		later := w.Save(phone, api.Draft{Text: "tide"})
+		later := w.Save(laptop, api.Draft{Text: "tide"})
 
-		w.Kill(phone)
 		phone.Disk = snapshot
 		w.Start(phone)
 		time.Sleep(time.Minute)
