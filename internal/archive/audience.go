@@ -48,6 +48,20 @@ func (m meaning) hides(c cell) bool {
 	return m == datesHiding
 }
 
+// shows reports whether a field that does not hide its post is clear about that.
+func (m meaning) shows(c cell) bool {
+	switch value := plainName(c.value); {
+	case c.isBlank():
+		return true
+	case m == namesLevel:
+		return slices.Contains(publicWords, value)
+	case m == marksPublic, m == marksListed:
+		return isYes(value) || m == marksListed && isTime(c.value) // "published" may be either
+	default:
+		return m == marksHidden && isNo(value)
+	}
+}
+
 var understoodNames = map[meaning]string{
 	namesLevel:  `visibility|privacy|audience|scope|visibleto|access`,
 	marksPublic: `public`,
@@ -98,12 +112,8 @@ var (
 	}
 	// tellingValue gives away a field whose name does not.
 	tellingValue = regexp.MustCompile(`^(priv[aé].{0,3}|(not|non|un)publi.*|confidential|restricted|internal|pending|` +
-		`scheduled|archived|trash|self|非公開|私密|` + otherYeses + `)$`)
-	otherYes = regexp.MustCompile(`^(` + otherYeses + `)$`)
+		`scheduled|archived|trash|self|x|on|ja|oui|s[ií]|sim|wahr|vrai|[✓✔☑✅🔒].?|非公開|私密)$`)
 )
-
-// otherYeses may set a flag, but are too odd to go by.
-const otherYeses = `x|on|ja|oui|s[ií]|sim|wahr|vrai|[✓✔☑✅🔒].?`
 
 func isYes(value string) bool { return slices.Contains(yesWords, strings.ToLower(value)) }
 func isNo(value string) bool  { return slices.Contains(noWords, strings.ToLower(value)) }
@@ -218,19 +228,13 @@ func (h *hearing) hear(c cell, parent string, excused bool) {
 		m, excused = harmless, true
 	}
 	value := plainName(c.value)
-	yes, no := slices.Contains(yesWords, value), slices.Contains(noWords, value)
+	yes := isYes(value)
 	switch {
 	case m.hides(c):
 		h.private = true
-	case c.isBlank():
-	case m == namesLevel:
-		h.expectPublic(c, slices.Contains(publicWords, value))
-	case m == marksPublic:
-		h.expectPublic(c, yes)
-	case m == marksListed:
-		h.expectPublic(c, yes || isTime(c.value)) // "published" may be either
-	case m == marksHidden:
-		h.expectPublic(c, no)
+	case m.shows(c):
+	case m.tellsAudience():
+		h.unclear = fmt.Errorf("cannot tell from %s %.40q whether the post was public", c.name, c.value)
 	case m == nostrKind && strings.Trim(value, "0123456789") == "":
 		h.private = h.private || value != "1"
 	case m == account && c.nested:
@@ -253,12 +257,6 @@ func isHeadcount(c cell) bool {
 	people, err := strconv.Atoi(c.value)
 	name := plainName(c.name)
 	return err == nil && people != 1 && (strings.HasSuffix(name, "followers") || strings.HasSuffix(name, "friends")) // 1 may mean yes
-}
-
-func (h *hearing) expectPublic(c cell, public bool) {
-	if !public {
-		h.unclear = fmt.Errorf("cannot tell from %s %.40q whether the post was public", c.name, c.value)
-	}
 }
 
 // hidingSettings are those with which Misskey hides an account's notes, whatever each says of itself.

@@ -81,14 +81,21 @@ func TestAHeaderThatPassesForARowPublishesNoPrivateOne(t *testing.T) {
 	}
 	for _, rest := range []string{
 		"caption,private\nmine,TRUE\n", "caption,hidden\nopen,\nmine,x\n", "caption,public\nopen,1\nmine,\n",
-		"caption,published\nmine,no\n",
+		"caption,published\nmine,no\n", "caption,public\nmine,private\n", "caption,private\nmine,private\n",
+		"What a day!,private\ncaption,private\nmine,TRUE\n",
+		"Post Caption,private\nmine,checked\n", "caption,published\nmine,draft\n", "caption,deleted\nmine,2024-01-05\n",
 	} {
 		if got := read(rest); strings.Contains(got, "Z mine") || !strings.Contains(got, errJoinedUndated.Error()) {
 			t.Errorf("%q gives %q", rest, got)
 		}
 	}
-	if got := read("second,private\nmine,fine\n"); !strings.Contains(got, "Z mine") {
-		t.Errorf("a value was taken for a name: %q", got)
+	for _, table := range []string{
+		"text,status\nfirst,fine\nsecond,private\nmine,fine\n", "text,visibility\nfirst,public\nmine,\n",
+		"text,status\nWhat a day!,public\nhello,public\nmine,\n", "text,status\nhello,published\nmine,published\n",
+	} {
+		if got := summarise(writeFile(t, "a.csv", table), options); !strings.HasSuffix(got[len(got)-1], "Z mine") {
+			t.Errorf("a value was taken for a name: %q", got)
+		}
 	}
 }
 

@@ -2,7 +2,9 @@ package archive
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -78,40 +80,69 @@ func (h header) misplacesAudience(row []string) bool {
 	return false
 }
 
-// possibleNames are the cells that passed for values, but may have named their column in the header of another file.
-// Each leads to its first line.
-type possibleNames map[possibleName]int
-
-type possibleName struct {
-	column  int
-	meaning meaning
+// possibleNames finds the cells that passed for values, but may have named their column in the header of another file.
+type possibleNames struct {
+	names []possibleName
+	// values has the line in which each first stood in its column.
+	values map[columnValue]int
 }
 
+type columnValue struct {
+	column int
+	plain  string
+}
+
+type possibleName struct {
+	columnValue
+	meaning meaning
+	line    int
+}
+
+// nameShape is that of a column's name, such as "caption" or "Post Text".
+var nameShape = regexp.MustCompile(`^\s*\pL[\pL\d_./-]*( [\pL\d_()-]+){0,2}\s*$`)
+
 // note takes in a row that is read as a post.
-func (p possibleNames) note(h header, row []string, line int) {
-	if slices.ContainsFunc(row, timeTrait.in) {
-		return
-	}
+func (p *possibleNames) note(h header, row []string, line int) {
+	isNoName := func(value string) bool { return value != "" && !nameShape.MatchString(value) }
+	mayBeNames := !slices.ContainsFunc(row, isNoName)
 	for at, value := range row[:min(len(row), len(h.names))] {
-		name := possibleName{at, understoodAs(value)}
-		if name.meaning.tellsAudience() && !slices.Contains(h.columns[textField], at) && p[name] == 0 {
-			p[name] = line
+		if slices.Contains(h.columns[textField], at) || isNoName(value) {
+			continue
+		}
+		v := columnValue{at, plainName(value)}
+		_, met := p.values[v]
+		if !met && len(p.values) < maxMeanings {
+			p.values[v] = line
+		}
+		// A column that names an audience is heard, whatever stands in it.
+		isNoted := slices.ContainsFunc(p.names, func(name possibleName) bool { return name.columnValue == v })
+		if mayBeNames && !isNoted && understoodAs(h.names[at]) != namesLevel {
+			if m := understoodAs(value); m.tellsAudience() {
+				p.names, p.values[v] = append(p.names, possibleName{v, m, line}), cmp.Or(p.values[v], line)
+			}
 		}
 	}
 }
 
-// hiding returns the first line by whose names a row would not be public, or 0.
-func (p possibleNames) hiding(row []string) (first int) {
-	for name, line := range p {
-		if name.column >= len(row) || first > 0 && line > first {
+// hiding returns the first line by whose names a row might not be public, or 0.
+func (p *possibleNames) hiding(row []string) int {
+	for _, name := range p.names {
+		if name.column >= len(row) {
 			continue
 		}
 		c := cell{value: row[name.column]}
-		if name.meaning.hides(c) || name.meaning == marksHidden && otherYes.MatchString(plainName(c.value)) {
-			first = line
+		v := columnValue{name.column, plainName(c.value)}
+		// A word that has been a value before is taken for a name only if a flag follows.
+		if p.values[name.columnValue] < name.line && !isYes(v.plain) && !isNo(v.plain) {
+			continue
+		}
+		first, met := p.values[v]
+		isUsual := met && (first < name.line || first == name.line && !slices.Contains(privateWords, v.plain))
+		if name.meaning.hides(c) || !name.meaning.shows(c) && !isUsual {
+			return name.line
 		}
 	}
-	return first
+	return 0
 }
 
 // swallowsRow reports whether a row's quoted field holds the end of one row and the start of another. Files

@@ -91,7 +91,7 @@ func (r *reader) readTable(f *textFile) error {
 		}
 	}
 	lines := &lineFeeder{content: content}
-	rows, doubtful := newTableReader(lines, h.separator), possibleNames{}
+	rows, doubtful := newTableReader(lines, h.separator), possibleNames{values: map[columnValue]int{}}
 	for line := h.line; ; {
 		f.startRecord()
 		row, err := rows.Read()
@@ -117,7 +117,7 @@ func (r *reader) readTable(f *textFile) error {
 				return f.failAt(line, err)
 			} else if isHeader { // files were joined
 				h.names, h.columns = slices.Clone(row[:filledWidth(row)]), again
-				clear(doubtful)
+				doubtful = possibleNames{values: map[columnValue]int{}}
 				continue
 			}
 			d = r.fromLine(h, row)
