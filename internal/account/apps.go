@@ -7,6 +7,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/metakey"
@@ -114,6 +115,8 @@ func (a *Account) Prepare(ctx context.Context, write api.Write) (prepared api.Pr
 	return prepared, Explained(err)
 }
 
+var errTimeUnheard = api.Errorf(api.ErrUnavailable, "the peer has not heard the network's time yet; try again")
+
 func (a *Account) compose(ctx context.Context, author posting.Signer, write api.Write, known versions) (*posting.Record, error) {
 	unnamed := func(as string) bool { return as == "" || as == api.DefaultIdentity }
 	switch post, remove, profile := write.Post != nil, write.Delete != "", write.Profile != nil; {
@@ -121,7 +124,7 @@ func (a *Account) compose(ctx context.Context, author posting.Signer, write api.
 	case write.Purge != nil && (write.Purge.Import != "" || !write.Purge.All || write.Purge.Leave || !unnamed(write.Purge.As)):
 		return nil, api.Errorf(api.ErrInvalid, "with a key of your own, only all of its posts can be deleted at once")
 	case (write.Purge != nil || profile) && !a.clock.Confirmed(): // neither could be dated anew
-		return nil, api.Errorf(api.ErrUnavailable, "the peer has not heard the network's time yet; try again")
+		return nil, errTimeUnheard
 	case write.Purge != nil:
 		return a.composeCutoff(ctx, author, *write.Purge)
 	case post && (write.Post.Import != "" || len(write.Post.Replaces) > 0 || heedsDeletes(*write.Post)):
@@ -200,6 +203,9 @@ func (a *Account) Verify(signed api.Prepared) (*posting.Record, error) {
 	}
 	if err == nil {
 		err = a.publisher.Verifier.Verify(record)
+	}
+	if errors.Is(err, posting.ErrFuture) && !a.clock.Confirmed() { // it may be this peer's clock that is behind
+		return nil, errTimeUnheard
 	}
 	if err != nil {
 		return nil, api.Errorf(api.ErrInvalid, "%w", err)

@@ -1,6 +1,7 @@
 package writes_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -128,5 +129,18 @@ func TestAReplyToAHeldPostWithAWrongDateSaysWhatItWaitsFor(t *testing.T) {
 		w.Drain(phone)
 		time.Sleep(Due)
 		w.ExpectShown("reply:"+Must(phone.Receipt(w.Ctx, parent)).ID, Must(phone.Receipt(w.Ctx, reply)))
+	})
+}
+
+func TestAnAppsDeleteIsNotCalledInvalidByAnUnconfirmedClock(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		w.RestartOffline(phone, -time.Hour)
+		time.Sleep(time.Minute)
+		w.RestartOffline(phone, -time.Hour)
+		id := Must(App(w.Peers[1]).Publish(w.Ctx, api.Draft{Text: "regret"})).ID
+		if _, err := App(phone).Delete(w.Ctx, id, ""); !errors.Is(err, api.ErrUnavailable) {
+			t.Errorf("the delete ends with %v", err)
+		}
 	})
 }
