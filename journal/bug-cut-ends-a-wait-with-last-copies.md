@@ -8,10 +8,12 @@ A holder that was already cut off did not wait at all.
 **Cause.** Silence was taken for a network that has stopped.
 
 **Fix.** Members that stop say farewell first, and now do so to their 48 nearest, even when cut off. A peer without a majority
-takes itself for cut off if 28% of those are silent and have said none. It then goes by the copies that they last reported, and waits with no limit if a range would have under three.
+takes itself for cut off if half of those are silent and have said none, or 28% once it has begun to wait. It then goes by the copies that they last reported, and waits with no limit if a range would have under three.
 
 **What failed.** With only that, the five that had waited left within 12 s of the heal. The other side had re-formed the set without the posts, and its leases passed for whole copies.
 A flagged lease now counts only once that replica has compared the range with the stopping peer's copy, and lacks nothing.
+
+At first 28% sufficed for any peer. An independent, model-run test stopped two of five, restarted a third, and stopped the rest. The third had forgotten the first farewells, and never exited. `TestTheLastPeerStopsThoughItHasMissedFarewells`
 
 **Cost.** If most members have crashed, the last holders that are stopped wait until a second signal. So may a minority that has five holders of one range. A stop while cut off takes about 3 s longer.
 

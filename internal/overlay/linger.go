@@ -17,6 +17,7 @@ func (o *Overlay) Linger(ctx context.Context, duties func(context.Context) stand
 	for last := standing.InVain; time.Now().Before(deadline); {
 		verdict := standing.InVain
 		if f := o.beginFarewell(since, duties(ctx), standing.CutOff); f != nil {
+			f.HasHeld = announced[standing.Holding]
 			verdict = o.takeFarewell(ctx, f)
 			lastCopies = f.HasLastCopies()
 		}

@@ -57,7 +57,9 @@ type Duties struct {
 type Farewell struct {
 	// Census has the peer among its silent voters, and likewise those who began to stop before it.
 	*Census
-	self Member
+	// HasHeld says that an earlier round has found members that stay, and that were to copy from this peer.
+	HasHeld bool
+	self    Member
 	// since is when it began to stop.
 	since  int64
 	level  Level
@@ -242,7 +244,12 @@ func (f *Farewell) stranded() bool {
 			silent = append(silent, id)
 		}
 	}
-	isCut := judge(f.running(), f.asked) == CutOff && reaches(manyShare, len(silent), len(f.neighbours)+1)
+	// Fewer than half are no side, and may have said farewell while this peer was off or asleep.
+	share := 50
+	if f.HasHeld {
+		share = manyShare
+	}
+	isCut := judge(f.running(), f.asked) == CutOff && reaches(share, len(silent), len(f.neighbours)+1)
 	return isCut && slices.ContainsFunc(f.duties.Reported, func(holders []peerid.ID) bool {
 		beyond := 0
 		for _, id := range silent {

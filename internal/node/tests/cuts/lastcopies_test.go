@@ -121,3 +121,24 @@ func TestAPeerThatIsRestartedOnAFullDiskStops(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLastPeerStopsThoughItHasMissedFarewells(t *testing.T) {
+	for _, size := range []int{3, 5, 7} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			InWorld(t, size, 1000, func(t *testing.T, w *World) {
+				last, most := w.Peers[0], size/2+1
+				w.Save(last, api.Draft{Text: "ferry"})
+				shutDown(w, w.Peers[most:], false)
+				w.Restart(last)
+				time.Sleep(40 * time.Second)
+				shutDown(w, w.Peers[1:most], false)
+				ctx, cancel := context.WithTimeout(w.Ctx, Due)
+				defer cancel()
+				Must(0, last.Shutdown(ctx))
+				if last.Up = false; ctx.Err() != nil {
+					t.Error("it takes the network's stop for a cut")
+				}
+			})
+		})
+	}
+}
