@@ -1,6 +1,7 @@
 package search
 
 import (
+	"math"
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/posting"
@@ -13,7 +14,7 @@ import (
 
 // marksOf returns a page's marks. For a full page of people it notes the horizon, and adds a mark for
 // each nearer result that the page lacks. Both rest on verified records alone, so a liar can only
-// make the reader ask again.
+// make the reader ask again. Such a page also counts as unmarked, for the results that other shards bring later.
 func (g *gather) marksOf(page *wire.Page) []wire.Mark {
 	p := g.pool
 	if !p.matcher.Ranks() || g.read.Proofs {
@@ -39,7 +40,7 @@ func (g *gather) marksOf(page *wire.Page) []wire.Mark {
 	if !full {
 		return page.Marks
 	}
-	p.horizon = nearer(p.horizon, horizon)
+	p.horizon, page.Unmarked = nearer(p.horizon, horizon), wire.Orders{End: math.MaxUint64}
 	marks := slices.Clone(page.Marks)
 	for id, v := range p.newest {
 		inSpan := id.Compare(page.Floor) >= 0 && id.Compare(g.read.High) <= 0 && g.read.Shard.Holds(id)

@@ -72,7 +72,7 @@ func (g *gather) ranked(answers []pageAnswer) []rankedPage {
 	for i, a := range answers {
 		pages[i] = rankedPage{a, g.pool.reachOf(&a.Body, due)}
 		pages[i].floor = higher(pages[i].floor, g.read.Low)
-		pages[i].Body.Marks = g.marksOf(&a.Body)
+		pages[i].Body.Marks = g.marksOf(&pages[i].Body)
 		if !a.Body.Unmarked.IsZero() {
 			pages[i].Body.Marks = slices.Concat(pages[i].Body.Marks, g.unmarked(&a.Body).marks(g.pool))
 		}
