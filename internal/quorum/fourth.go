@@ -9,6 +9,7 @@ import (
 
 // Three liars meet by chance in any large network. Where there are standbys, two crashes still leave four
 // holders and four contacts, so there a reader calls nothing whole on the word of fewer.
+// While neither standby has a copy yet, two crashes therefore cost a flag.
 
 // hasStandbys goes by the reader's own estimate too, which no short route can lower.
 func (r *roster) hasStandbys() bool {
