@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -22,12 +23,14 @@ type Driver[T any] struct {
 	ask     Ask[T]
 	calls   sync.WaitGroup
 	results chan *Result[T]
+	sequels chan func()
 	alarm   *time.Timer
 }
 
 // Drive returns a driver that lasts until ctx ends or Close, and its first event. There need be no routes.
 func Drive[T any](ctx context.Context, c *Client, routes <-chan overlay.Route, ask Ask[T]) (*Driver[T], Event[T]) {
 	d := &Driver[T]{client: c, routes: routes, ask: ask, results: make(chan *Result[T], ring.Replicas), alarm: time.NewTimer(time.Hour)}
+	d.sequels = make(chan func())
 	d.ctx, d.cancel = context.WithCancel(ctx)
 	return d, Event[T]{At: time.Now(), Link: c.Link()}
 }
@@ -59,10 +62,17 @@ func (d *Driver[T]) Do(a Actions) (e Event[T], ok bool) {
 			d.routes, e.LookupOver = nil, true
 		}
 	case e.Result = <-d.results:
+	case sequel := <-d.sequels:
+		sequel()
 	case <-d.alarm.C:
 	}
 	e.At, e.Link = time.Now(), d.client.Link()
 	return e, true
+}
+
+// Meanwhile does some work beside the calls. Do runs its sequel, which makes an event.
+func (d *Driver[T]) Meanwhile(work func(context.Context) (sequel func())) {
+	d.calls.Go(func() { async.Send(d.ctx, d.sequels, work(d.ctx)) })
 }
 
 // Close abandons the calls that are still out.
