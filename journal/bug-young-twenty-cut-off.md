@@ -14,6 +14,9 @@ It copies only a first seat: stale voters would otherwise undo its vote to drop 
 
 **What failed.** Asking for 28% of the whole baseline left 2 of 30 seeds, and would let that many liars make an island whole.
 
+**In the model** it held at 16 of 21 random sets of weights, and three searches ran out of time. The other two have two crowds that outnumber the elders and enrol, and fail without the new rule too.
+The model asks for half of the votes to be beyond doubt in fewer places than the code does. With that added, the one that we ran again (34, 32, 53, 58) held.
+
 **Cost.** A peer that is not whole now puts motions about the entering. Earlier releases do not set the bit.
 
 **What is left.** 9 of the 24 runs, all up to 8 s, and 1 of 40 seeds of whole peers. There are too few seats to copy, and the founder cannot know that the silent have not been seated elsewhere. A peer that has restarted copies no seats for those whom it already listed, nor does one with a baseline of over 128.
