@@ -79,7 +79,8 @@ func (j *Judge) candidates() (addrs []netip.AddrPort) {
 	case j.advertised.Port() != 0:
 		add(j.advertised, true)
 		add(j.addr, stores && (j.addr.Port() == j.advertised.Port() || len(addrs) == 0))
-		add(j.addr, j.advertised.IsValid() && j.addr.Addr().IsPrivate()) // a LAN may not reach its own public address
+		// A LAN may not reach its own public address.
+		add(j.addr, j.advertised.IsValid() && !j.advertised.Addr().IsPrivate() && j.addr.Addr().IsPrivate())
 		add(seen.addr, !stores || seen.confirmed && j.failures > 0)
 	case stores:
 		// A host with several addresses is seen at one and then another, and keeps the one that it has while that works.
