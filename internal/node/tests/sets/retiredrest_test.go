@@ -93,7 +93,10 @@ func TestASideThatRetiredTheRestBringsItsProfilesAndNoDeletedPost(t *testing.T) 
 		key := Must(writer.SetProfile(c.Ctx, api.ProfileDraft{Username: "heron", Bio: "wades"})).Key
 		kept := c.Save(writer, api.Draft{Text: "beacon"})
 		regretted := c.Save(writer, api.Draft{Text: "beacon regret"})
-		c.Save(leaver, api.Draft{Text: "farewell"})
+		farewell := slices.DeleteFunc(Numbered("farewell", 100), func(word string) bool { // likewise from one of its word
+			return overlap(holdersAmong(ranked, shard.Word(word).Shard), side)
+		})[0]
+		c.Save(leaver, api.Draft{Text: farewell})
 		c.Purge(laptop, api.Purge{All: true})
 		time.Sleep(Due)
 		c.Kill(side[0]) // which keeps the post and misses its delete
@@ -108,5 +111,6 @@ func TestASideThatRetiredTheRestBringsItsProfilesAndNoDeletedPost(t *testing.T) 
 		c.Expect("from:"+key, kept)
 		c.ExpectProfile(key, "heron//wades/")
 		c.Expect("from:" + leaverKey)
+		c.Expect(farewell)
 	})
 }
