@@ -220,3 +220,20 @@ func TestAMemberThatHasYetToRestoreSaysSoAndRunsOn(t *testing.T) {
 		})
 	}
 }
+
+// It has no alibis, so it can show only what a liar who wants the word flagged could.
+func TestKnownBugWhatAMemberRestoresAfterADayAwayIsLackingWithNoFlag(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		post, last := must(w.writersKey().Post(time.Now().Add(-time.Hour), word)), w.from(wordShard().Home)[10]
+		w.plant([]*device{last}, shard.Entry{Shard: wordShard(), Record: post})
+		w.noteReturn(last, 1)
+		w.start()
+		time.Sleep(3 * due)
+		knownbug.Always(w.T, func() error {
+			if found, partial := w.search(w.reader, word); !partial && len(found) == 0 {
+				return errors.New("a whole answer lacks the post")
+			}
+			return nil
+		})
+	})
+}
