@@ -284,8 +284,8 @@ paths:
         - {name: id, in: path, required: true, schema: {type: string}}
       responses:
         "200":
-          description: Cancelled
-          content: {application/json: {schema: {type: object, required: [state], properties: {state: {type: string, enum: [cancelled]}}}}}
+          description: Cancelled, or recalled for a delete that the network still makes if its post comes
+          content: {application/json: {schema: {type: object, required: [state], properties: {state: {type: string, enum: [cancelled, recalled]}}}}}
         "202": {description: "The post had partly gone out, and its delete is pending", content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}}
         default: {$ref: "#/components/responses/Error"}
 
