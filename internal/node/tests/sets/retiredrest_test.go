@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -112,5 +113,32 @@ func TestASideThatRetiredTheRestBringsItsProfilesAndNoDeletedPost(t *testing.T) 
 		c.ExpectProfile(key, "heron//wades/")
 		c.Expect("from:" + leaverKey)
 		c.Expect(farewell)
+	})
+}
+
+// Repair brings the post to its word, and restoring then takes it to its author's shard.
+func TestKnownBugAPostThatAWordHasOutlivesTheOtherSidesPurge(t *testing.T) {
+	Long(t)
+	knownbug.InOneOf(t, 5, func(t *testing.T) (bug error) {
+		OverDays(t, 20, 0, func(_ *testing.T, c *Calendar) {
+			ranked := c.RankedAt("farewell")
+			side, rest, leaver := ranked[:4], ranked[4:], c.AddOutsider()
+			laptop := c.LaptopOf(leaver)
+			heal := c.Part(append(slices.Clone(side), leaver), append(slices.Clone(rest), laptop))
+			time.Sleep(2 * time.Minute)
+			c.Retire(side, rest)
+			time.Sleep(2 * time.Minute)
+			c.Save(leaver, api.Draft{Text: "farewell"})
+			c.Purge(laptop, api.Purge{All: true})
+			c.Kill(leaver)
+			heal()
+			time.Sleep(restoringTime)
+			for _, query := range []string{"farewell", "from:me"} {
+				if len(Must(laptop.Search(c.Ctx, api.Request{Query: query})).Results) > 0 {
+					bug = fmt.Errorf("%q shows the purged post", query)
+				}
+			}
+		})
+		return bug
 	})
 }
