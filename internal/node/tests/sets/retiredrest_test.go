@@ -122,7 +122,8 @@ func TestKnownBugAPostThatAWordHasOutlivesTheOtherSidesPurge(t *testing.T) {
 	knownbug.InOneOf(t, 5, func(t *testing.T) (bug error) {
 		OverDays(t, 20, 0, func(_ *testing.T, c *Calendar) {
 			ranked := c.RankedAt("farewell")
-			side, rest, leaver := ranked[:4], ranked[4:], c.AddOutsider()
+			side, rest := slices.Concat(ranked[:2], ranked[10:12]), slices.Concat(ranked[2:10], ranked[12:])
+			leaver := c.AddOutsider()
 			laptop := c.LaptopOf(leaver)
 			heal := c.Part(append(slices.Clone(side), leaver), append(slices.Clone(rest), laptop))
 			time.Sleep(2 * time.Minute)
