@@ -29,11 +29,15 @@ type uplink struct {
 	tooThin bool
 }
 
-// gaugeIfInDoubt has a link measured that loses or delays many requests.
+// gaugeIfInDoubt has the link measured as soon as it loses or delays many messages. A flood also holds up the next call of this.
 func (o *Overlay) gaugeIfInDoubt() {
-	if !o.uplink.gauging && o.storing() && o.ep.DoubtsLink() {
-		o.uplink.gauging = o.tasks.TryGo(o.keepGauging)
-	}
+	o.ep.AfterDoubt(func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		if !o.uplink.gauging && o.storing() {
+			o.uplink.gauging = o.tasks.TryGo(o.keepGauging)
+		}
+	})
 }
 
 // keepGauging returns once the link carries the whole budget.

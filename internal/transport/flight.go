@@ -26,6 +26,7 @@ func (e *Endpoint) learnLink(c *call, f *frame, now time.Duration) {
 		e.outflow.Answered(now, c.oldest, upload.Untimed)
 	}
 	c.oldest, c.heard = upload.Flight{}, true
+	e.tellDoubt()
 	if e.outflow.Waiting() {
 		e.giveTurns(now)
 	}

@@ -49,6 +49,22 @@ func (e *Endpoint) DoubtsLink() bool {
 	return e.outflow.DoubtsLink()
 }
 
+// AfterDoubt calls f in a goroutine of its own as soon as DoubtsLink is true. It replaces any function that still waits.
+func (e *Endpoint) AfterDoubt(f func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.outflow.afterDoubt = f
+	e.tellDoubt()
+}
+
+// tellDoubt follows whatever may raise one. The caller holds e.mu.
+func (e *Endpoint) tellDoubt() {
+	if o := &e.outflow; o.afterDoubt != nil && o.DoubtsLink() {
+		go o.afterDoubt()
+		o.afterDoubt = nil
+	}
+}
+
 // GaugeLink measures our uplink with as many of the partners as that takes, and fits the budget to it.
 func (e *Endpoint) GaugeLink(ctx context.Context, partners []peerid.Peer) upload.Reading {
 	ctx, proven := context.WithCancel(ctx)
@@ -77,6 +93,9 @@ func (e *Endpoint) GaugeLink(ctx context.Context, partners []peerid.Peer) upload
 		if ctx.Err() != nil {
 			break
 		}
+		e.mu.Lock()
+		e.outflow.MakeRoom(e.now(), samples)
+		e.mu.Unlock()
 	}
 	pairs.Wait()
 	e.mu.Lock()

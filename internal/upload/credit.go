@@ -17,11 +17,16 @@ type credit struct {
 	at             time.Duration
 	pool, borrowed float64
 	// spent is how far each share is from full. A message is paid for whole, so it can be more than the share holds.
-	spent [len(terms)]float64
+	spent   [len(terms)]float64
+	weights [len(terms)]float64
+	// full is the budget that was set.
+	full float64
 }
 
 func newCredit(bytesPerSecond float64) credit {
-	return credit{bytesPerSecond: bytesPerSecond, pool: bytesPerSecond * pooled.Seconds()}
+	c := credit{bytesPerSecond: bytesPerSecond, full: bytesPerSecond, pool: bytesPerSecond * pooled.Seconds()}
+	c.weigh()
+	return c
 }
 
 // resize changes the budget, and leaves each share as full as it was.
@@ -30,6 +35,16 @@ func (c *credit) resize(bytesPerSecond float64) {
 	c.bytesPerSecond, c.pool, c.borrowed = bytesPerSecond, scale*c.pool, scale*c.borrowed
 	for s := range c.spent {
 		c.spent[s] *= scale
+	}
+	c.weigh()
+}
+
+// weigh takes what a thin link lacks from the answers that other peers can give too.
+func (c *credit) weigh() {
+	for s, t := range terms {
+		if c.weights[s] = t.weight; t.replaceable && c.bytesPerSecond < c.full {
+			c.weights[s] *= c.bytesPerSecond / c.full
+		}
 	}
 }
 
@@ -42,7 +57,7 @@ func (c *credit) advance(now time.Duration) {
 		hungry, first := 0.0, -1
 		for s, spent := range c.spent {
 			if spent > 0 {
-				if hungry += terms[s].weight; first < 0 || spent/terms[s].weight < c.spent[first]/terms[first].weight {
+				if hungry += c.weights[s]; first < 0 || spent/c.weights[s] < c.spent[first]/c.weights[first] {
 					first = s
 				}
 			}
@@ -51,10 +66,10 @@ func (c *credit) advance(now time.Duration) {
 			c.pool = min(c.pool+inflow, c.bytesPerSecond*pooled.Seconds())
 			return
 		}
-		toFill := c.spent[first] / terms[first].weight
+		toFill := c.spent[first] / c.weights[first]
 		step := min(toFill, inflow/hungry)
 		for s := range c.spent {
-			c.spent[s] = max(c.spent[s]-step*terms[s].weight, 0)
+			c.spent[s] = max(c.spent[s]-step*c.weights[s], 0)
 		}
 		if step < toFill {
 			return
@@ -103,10 +118,10 @@ func (c *credit) rate(s Share) float64 {
 	hungry := 0.0
 	for other, spent := range c.spent {
 		if spent > 0 || Share(other) == s {
-			hungry += terms[other].weight
+			hungry += c.weights[other]
 		}
 	}
-	return c.bytesPerSecond * terms[s].weight / hungry
+	return c.bytesPerSecond * c.weights[s] / hungry
 }
 
 // timeUntil is how long a share takes to be out of debt after some more bytes.

@@ -39,6 +39,8 @@ type gauge struct {
 	requests, replies doubt
 	// roundAt is when the last round began.
 	roundAt time.Duration
+	// level is the budget that the rounds so far have agreed on. The one in force may be less.
+	level float64
 }
 
 // doubt weighs the messages that were lost against the others. Once it is enough, it stays.
@@ -69,19 +71,33 @@ func (s *Scheduler[T]) DoubtsLink() bool {
 func (s *Scheduler[T]) Budget() float64 { return s.credit.bytesPerSecond }
 
 // BeginRound forgets the doubts so far, which a round of samples is about to answer.
-func (s *Scheduler[T]) BeginRound(now time.Duration) { s.gauge = gauge{roundAt: now} }
+func (s *Scheduler[T]) BeginRound(now time.Duration) {
+	s.gauge = gauge{roundAt: now, level: s.gauge.level}
+}
+
+// MakeRoom follows each pair of a round. A link that is full passes no pair, so while messages are lost the budget
+// halves, though not below what any sample has shown. The end of the round undoes that.
+func (s *Scheduler[T]) MakeRoom(now time.Duration, samples []Sample) {
+	s.advance(now)
+	budget := s.Budget()
+	if s.gauge.requests > 0 || s.gauge.replies > 0 {
+		budget /= 2
+	}
+	s.credit.resize(min(max(budget, provenBudget(samples, 1), leastRate), s.gauge.level))
+}
 
 // ProvesBudget reports whether the samples show that the link carries all that was set, so that no more are needed.
 func (s *Scheduler[T]) ProvesBudget(samples []Sample) bool {
 	return provenBudget(samples, witnesses) >= s.ceiling.bytesPerSecond
 }
 
-// FitLink moves the budget towards what a round of samples proves. One round at most halves or doubles it, so that
-// neither bad luck nor a few liars get far. Halving also makes room on a link that is too full to pass any sample.
+// FitLink moves the level towards what a round of samples proves. One round at most halves or doubles it, so that
+// neither bad luck nor a few liars get far. Until the next, the budget is also no more than its quickest witness has shown.
 func (s *Scheduler[T]) FitLink(now time.Duration, samples []Sample) Reading {
 	s.advance(now)
-	set, before := s.ceiling.bytesPerSecond, s.Budget()
+	set, before := s.ceiling.bytesPerSecond, s.gauge.level
 	if len(samples) == 0 && !s.gauge.requests.isEnough() { // that is a cut or a pause
+		s.credit.resize(before)
 		return Reading{Lowered: before < set}
 	}
 	proven := provenBudget(samples, witnesses)
@@ -89,10 +105,15 @@ func (s *Scheduler[T]) FitLink(now time.Duration, samples []Sample) Reading {
 		proven = provenBudget(samples, 1)
 	}
 	fitting := min(max(proven, leastRate), set)
-	budget := min(max(fitting, before/2), 2*before)
+	level := min(max(fitting, before/2), 2*before)
+	budget := level
+	if provenBudget(samples, witnesses) > 0 {
+		budget = min(level, max(provenBudget(samples, 1), leastRate))
+	}
+	s.gauge.level = level
 	s.credit.resize(budget)
 	usual := highest(samples, len(samples)/2+1, func(s Sample) float64 { return s.Budget })
-	return Reading{Settled: budget == fitting, Lowered: budget < set, OfUsual: budget / min(max(usual, budget), set)}
+	return Reading{Settled: level == fitting, Lowered: level < set, OfUsual: level / min(max(usual, level), set)}
 }
 
 func provenBudget(samples []Sample, by int) float64 {

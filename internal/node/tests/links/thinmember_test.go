@@ -9,7 +9,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/async"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
@@ -49,10 +48,11 @@ func TestAMemberThatCannotBeSparedStopsFloodingItsThinLink(t *testing.T) {
 	}
 }
 
-// A round of measuring takes seconds, and at most halves the budget.
-func TestKnownBugAMemberStillFloodsItsThinLinkAfterTenSeconds(t *testing.T) {
+func TestAMemberStopsFloodingItsThinLinkWithinTenSeconds(t *testing.T) {
 	Long(t)
-	knownbug.InOneOf(t, 3, func(t *testing.T) error { return floodsAThinLinkAfter(t, 10*time.Second) })
+	if err := floodsAThinLinkAfter(t, 10*time.Second); err != nil {
+		t.Error(err)
+	}
 }
 
 func floodsAThinLinkAfter(t *testing.T, wait time.Duration) (err error) {
@@ -74,6 +74,22 @@ func floodsAThinLinkAfter(t *testing.T, wait time.Duration) (err error) {
 		}
 	})
 	return err
+}
+
+// The posts and their time are those of a client on such a link.
+func TestAThinMemberThatCannotLeaveSavesItsOwnPosts(t *testing.T) {
+	Long(t)
+	InEmptyWorld(t, withDefaultUpload, func(t *testing.T, w *World) {
+		w.Grow(8)
+		home := fillHarbour(w)[0]
+		defer keepSearching(w, w.AddWriter(-1))()
+		setUplink(home, 128_000)
+		postAtOnce(w, home, 10, 40)
+		time.Sleep(90 * time.Second)
+		if left := len(Must(home.Pending(w.Ctx))); left > 0 {
+			t.Errorf("%d of 10 posts are pending after 90 s", left)
+		}
+	})
 }
 
 func TestAMemberOnAThinLinkStopsStoringUntilThatWidens(t *testing.T) {
