@@ -29,7 +29,8 @@ type uplink struct {
 	tooThin bool
 }
 
-// gaugeIfInDoubt has the link measured as soon as it loses or delays many messages. A flood also holds up the next call of this.
+// gaugeIfInDoubt has the link measured as soon as it loses or delays many messages.
+// A flood also holds up the next call of this.
 func (o *Overlay) gaugeIfInDoubt() {
 	o.ep.AfterDoubt(func() {
 		o.mu.Lock()

@@ -49,7 +49,7 @@ func (e *Endpoint) DoubtsLink() bool {
 	return e.outflow.DoubtsLink()
 }
 
-// AfterDoubt calls f in a goroutine of its own as soon as DoubtsLink is true. It replaces any function that still waits.
+// AfterDoubt calls f in a goroutine of its own as soon as DoubtsLink is true. It replaces any that still waits.
 func (e *Endpoint) AfterDoubt(f func()) {
 	e.mu.Lock()
 	defer e.mu.Unlock()

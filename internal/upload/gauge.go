@@ -92,7 +92,7 @@ func (s *Scheduler[T]) ProvesBudget(samples []Sample) bool {
 }
 
 // FitLink moves the level towards what a round of samples proves. One round at most halves or doubles it, so that
-// neither bad luck nor a few liars get far. Until the next, the budget is also no more than its quickest witness has shown.
+// neither bad luck nor a few liars get far. Until the next, the budget is also held to its quickest witness.
 func (s *Scheduler[T]) FitLink(now time.Duration, samples []Sample) Reading {
 	s.advance(now)
 	set, before := s.ceiling.bytesPerSecond, s.gauge.level
