@@ -39,11 +39,18 @@ func (c *credit) resize(bytesPerSecond float64) {
 	c.weigh()
 }
 
-// weigh takes what a thin link lacks from the answers that other peers can give too.
+// weigh takes what a thin link lacks from the answers that other peers can give too, and last from the steady shares.
 func (c *credit) weigh() {
+	part := 1.0
+	if usual := min(c.full, DefaultBitsPerSecond/8); c.bytesPerSecond < usual {
+		part = c.bytesPerSecond / usual
+	}
 	for s, t := range terms {
-		if c.weights[s] = t.weight; t.replaceable && c.bytesPerSecond < c.full {
-			c.weights[s] *= c.bytesPerSecond / c.full
+		switch c.weights[s] = t.weight; {
+		case t.replaceable:
+			c.weights[s] *= part
+		case t.steady:
+			c.weights[s] /= part
 		}
 	}
 }

@@ -1,0 +1,38 @@
+package upload
+
+import (
+	"testing"
+	"time"
+)
+
+// measuredAt returns a scheduler that has fitted its budget to a link, and whose every share is short.
+func measuredAt(setBits, linkBits int) *Scheduler[int] {
+	s := New[int](setBits)
+	sample := Sample{Speed: float64(linkBits) / 8}
+	for !s.FitLink(0, []Sample{sample, sample}).Settled {
+	}
+	for share := range terms {
+		s.credit.spent[share] = 1e9
+	}
+	return &s
+}
+
+// Among neighbours that come and go, polls and pings take about 5 kB a second.
+func TestABusyThinLinkKeepsNoUpkeepWaiting(t *testing.T) {
+	s := measuredAt(DefaultBitsPerSecond, 128_000)
+	s.credit.spent[Upkeep] = 0
+	for now := time.Duration(0); now < time.Minute; now += 50 * ms {
+		if !s.Call(now, Upkeep, 250, 0) {
+			t.Fatalf("a poll waits after %v", now)
+		}
+	}
+}
+
+func TestALinkThatIsOnlyBelowAGenerousSettingKeepsTheUsualWeights(t *testing.T) {
+	s := measuredAt(100_000_000, 5_000_000)
+	for share, term := range terms {
+		if got := s.credit.weights[share]; got != term.weight {
+			t.Errorf("share %d weighs %v, not %v", share, got, term.weight)
+		}
+	}
+}
