@@ -3,9 +3,11 @@ package hostile
 import (
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -20,10 +22,14 @@ func (w *world) plantFromOwnSide(members []*device, entries ...shard.Entry) {
 		w.plant(members, e)
 	}
 	for _, d := range members {
-		w.check(d.store.Update(func(tx store.Writer) error {
-			return tx.Put(store.Meta, []byte(metakey.Returned), []byte{2})
-		}))
+		w.noteReturn(d, 2)
 	}
+}
+
+func (w *world) noteReturn(d *device, note byte) {
+	w.check(d.store.Update(func(tx store.Writer) error {
+		return tx.Put(store.Meta, []byte(metakey.Returned), []byte{note})
+	}))
 }
 
 // expectFlagUntilFound allows no whole answer that lacks a post, and no flag at the end.
@@ -122,7 +128,13 @@ func (w *world) restoreAfterItsCutoff(holdsAuthorsShard bool) error {
 	if holdsAuthorsShard {
 		brought = []shard.Entry{{Shard: w.writersShard(), Record: post}, cutoff}
 	}
-	w.plantFromOwnSide(w.from(brought[0].Shard.Position())[10:11], brought...)
+	restorer := w.from(brought[0].Shard.Position())[10]
+	w.plantFromOwnSide([]*device{restorer}, brought...)
+	if holdsAuthorsShard {
+		w.check(restorer.store.Update(func(tx store.Writer) error {
+			return tx.Put(store.Meta, metakey.Backdated(cutoff.Key()), make([]byte, 8))
+		}))
+	}
 	w.start()
 	time.Sleep(4 * time.Minute)
 	if found, partial := w.search(w.reader, word); partial {
@@ -140,4 +152,71 @@ func TestARestoredPostPassesTheCutoffsOfItsOwnSide(t *testing.T) {
 // Every disk is as it would be if the purge had been made on the other side, and had to keep the post out.
 func TestKnownBugACutoffShutsOutASparedPostThatOnlyAWordsHolderRestores(t *testing.T) {
 	simulate(t, 12, func(w *world) { knownbug.Always(w.T, func() error { return w.restoreAfterItsCutoff(false) }) })
+}
+
+func TestAWordIsFlaggedWhileOldPostsGainItAsALateTerm(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		w.rules.Rate, w.rules.Period = 4, time.Minute
+		posts := w.plantFirstRelease(8, 0)
+		w.start()
+		if found, partial := w.search(w.reader, "obrien"); !partial {
+			w.Fatalf("a whole answer has %d of %d posts", len(found), len(posts))
+		}
+		w.expectFlagUntilFound("brien", len(posts), time.Second)
+		w.expectFlagUntilFound("obrien", len(posts), 8*time.Minute)
+	})
+}
+
+func TestKnownBugALateTermHasNoFlagWhileUnderThreeHoldersAreUpgraded(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		w.rules.Rate, w.rules.Period = 4, time.Minute
+		posts := w.plantFirstRelease(8, 0)
+		for _, d := range w.replicas(w.writersShard())[2:] {
+			d.upgraded = false
+		}
+		w.start()
+		time.Sleep(due)
+		knownbug.Always(w.T, func() error {
+			if found, partial := w.search(w.reader, "obrien"); !partial && len(found) < len(posts) {
+				return errors.New("a whole answer lacks posts")
+			}
+			return nil
+		})
+	})
+}
+
+// A purge lists only the author's shard, so it could never delete a post that a word alone has.
+func TestAPostThatAWordShowsIsRestoredPastACutoff(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.rules.Period = time.Minute
+		post := must(w.writersKey().Post(time.Now().Add(-time.Hour), word))
+		cutoff := w.recallOf(posting.CutoffID(post.Author, posting.AnyDate, posting.OrderAt(time.Now())))
+		w.plantOnHolders(cutoff, shard.Entry{Shard: wordShard(), Record: post})
+		w.plantFromOwnSide(w.from(w.writersShard().Home)[10:11], shard.Entry{Shard: w.writersShard(), Record: post})
+		w.start()
+		time.Sleep(4 * time.Minute)
+		w.expectFlagUntilFound("from:"+post.Author.String(), 1, time.Second)
+	})
+}
+
+func TestAMemberThatHasYetToRestoreSaysSoAndRunsOn(t *testing.T) {
+	for name, note := range map[string]byte{"from a day away": 1, "from its own side": 2} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 12, func(w *world) {
+				w.rules.Period = time.Minute
+				post, last := must(w.writersKey().Post(time.Now().Add(-time.Hour), word)), w.from(wordShard().Home)[10]
+				w.plant([]*device{last}, shard.Entry{Shard: wordShard(), Record: post})
+				w.noteReturn(last, note)
+				w.start()
+				time.Sleep(3 * due)
+				isShortage := func(p api.Problem) bool { return p.Code == "short_of_copies" }
+				if !slices.ContainsFunc(must(last.Status(w.ctx)).Problems, isShortage) {
+					w.Error("its status names no shortage")
+				}
+				w.check(last.Shutdown(w.ctx))
+				time.Sleep(due)
+				w.expectFlagUntilFound(word, 1, time.Minute)
+			})
+		})
+	}
 }
