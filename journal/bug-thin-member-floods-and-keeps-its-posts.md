@@ -11,7 +11,24 @@ The weights of pages and lookups fall with the budget. The flood now ends in abo
 
 **Cost.** A sound peer on a lossy link can have a low budget for a few seconds of a round, and liars that give all of a round's samples can lower it until the next. A thin member serves fewer pages while it posts.
 
-**Not traced.** `run phones --mode virtual --peers 200 --load 1 --for 60s --set warmup=1s --set lead-in=1s --set thin-links=12% --set data=5 --set audit-posts=20 --set audit-searches=5` keeps the promises on seeds 1 and 3.
-On seed 2, flags on ordinary links fell from 11.3% to 0.9% and the median save from 9.0 s to 0.75 s, but four of the audit's posts were not saved. That seed kept the promises before.
+**That was not enough.** `run phones --mode virtual --peers 200 --load 1 --for 60s --set warmup=1s --set lead-in=1s --set thin-links=12% --set data=5 --set audit-posts=20 --set audit-searches=5` then left posts unsaved in three of four runs of seed 2.
+There six thin members are close together, and must leave in turn. The first guess, that they set their budgets too low, was wrong: the five that were traced all settled at 13 kB/s.
+But upkeep got about 2 kB/s of that, beside copies and relays, and a member needs about 5 on any link. Up to 36 kB of one member's polls and pings waited in its own queue.
+So it took itself for cut off, and its roll calls added to the queue. Eleven neighbours were still catching up two minutes after the traffic.
 
-**Tests.** `TestAMemberStopsFloodingItsThinLinkWithinTenSeconds` and `TestAThinMemberThatCannotLeaveSavesItsOwnPosts`, which were tests of known bugs. `TestAnswersStopFloodingAThinLinkUntilItWidens` passes 200 seeds of 200.
+Now the weights of upkeep and vital repair rise as the budget falls. With only that added, four of four runs of seed 2 kept the promises.
+Weights change only below the default budget. Before, a link of 5 Mbit/s under `--max-upload` of 100 Mbit/s weighed pages at a twenty-fifth.
+
+On later code, one run of each of seeds 1 to 5:
+
+| | No fix | Measuring and pages | And upkeep |
+|---|---|---|---|
+| Seeds that leave posts unsaved | 1, 2 | none | none |
+| Flagged on ordinary links, % | 12.2, 15.8, 3.0, 12.2, 9.2 | 15.2, 6.1, 4.8, 17.4, 7.9 | 12.8, 3.2, 4.8, 10.3, 7.3 |
+| Slowest save there, s | 43, never, 15, 23, 15 | 37, 87, 13, 16, 51 | 39, 15, 17, 15, 13 |
+| Saved in 30 s on thin links, % | 75, 29, 56, 100, 36 | 70, 68, 78, 100, 64 | 75, 68, 78, 100, 86 |
+
+So this scenario still misses its targets for flags and waits.
+
+**Tests.** `TestAMemberStopsFloodingItsThinLinkWithinTenSeconds` and `TestAThinMemberThatCannotLeaveSavesItsOwnPosts`, which were tests of known bugs. `TestAnswersStopFloodingAThinLinkUntilItWidens` passed 200 seeds of 200 with the first part.
+`TestABusyThinLinkKeepsNoUpkeepWaiting` and `TestALinkThatIsOnlyBelowAGenerousSettingKeepsTheUsualWeights` cover the weights.

@@ -9,10 +9,11 @@ import (
 func measuredAt(setBits, linkBits int) *Scheduler[int] {
 	s := New[int](setBits)
 	sample := Sample{Speed: float64(linkBits) / 8}
-	for !s.FitLink(0, []Sample{sample, sample}).Settled {
+	for settled := false; !settled; {
+		settled = s.FitLink(0, []Sample{sample, sample}).Settled
 	}
-	for share := range terms {
-		s.credit.spent[share] = 1e9
+	for share := range Share(NumShares) {
+		s.credit.spend(share, 1e9)
 	}
 	return &s
 }
