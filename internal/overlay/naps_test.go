@@ -25,7 +25,7 @@ func TestDistantTablesFollowANapWithoutFetchingARecord(t *testing.T) {
 				return next()
 			}
 		}
-		w.prepared(4*distantRanks, 0)
+		w.prepared(5*distantRanks, 0) // so that enough distant peers are left, whichever are drawn as voters
 		sleeper, rest := w.peers[0], w.peers[1:]
 		place, before := w.rules.Position(sleeper.peer()), sleeper.record().Incarnation
 		sleeper.host.SetState(simnet.Asleep)
