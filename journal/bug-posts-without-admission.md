@@ -28,6 +28,7 @@ those, with two lying fellows, can ban an upgraded replica.
 A post is saved on A, B and C, and B and C crash. D must copy it from A alone, however long ago it was written. Neither release has stored an admission, so A can show
 nothing but the author's signature. Now let A be hostile, and offer a post that its accomplice has just signed. D gets the same bytes from the same peer.
 The date does not tell them apart, since the author chooses it and imports keep old ones. A reader is in the same position: A's may be the only page that has a saved post.
+`TestTheOnlyCopyOfASavedPostIsWhatALiarCouldMake` runs the honest case, and compares the bytes.
 
 | Idea | Why not |
 |---|---|
@@ -47,4 +48,5 @@ Expected to fail: `TestKnownBugOneReplicaSpreadsPostsThatWereNeverAdmitted`.
 ## Three members of a gate: no fix within the design
 
 An author must be able to publish with two of the five down, so three signatures admit a post, and three hostile members can make them. Counting only the first five
-in place of eight would make such gates rarer, but would refuse honest signers whenever two tables differ. Expected to fail: `TestKnownBugThreeMembersOfAGateLiftTheRate`.
+in place of eight would make such gates rarer, but would refuse honest signers whenever two tables differ.
+`TestAnAdmissionBesideTwoSilentReplicasIsWhatThreeLiarsCouldMake` shows that both passes have the same bytes. Expected to fail: `TestKnownBugThreeMembersOfAGateLiftTheRate`.

@@ -49,4 +49,7 @@ A server that has sent nothing yet must be able to open a request with its long-
 That is a fix, and it was not built. Over half of a storm's requests are first contacts, so a search would take four round trips in place of two. And the posing would go on for as long as the present packets are accepted,
 so it would be a new wire version, to which all peers must move at once. A signature on each request would stop only the posing, and has the same need.
 
+**Built and not kept:** a signature inside every sealed packet, which names its receiver (Davis, "Defective Sign & Encrypt", 2001). It stopped the posing, and left the recordings open.
+Its 64 bytes a packet broke eight of the transport's other tests. Heartbeats passed their budget, a flooded peer served 12 of 16 honest calls, and repair got 9 of 16. It also needs wire version 4.
+
 Expected to fail: `TestKnownBugAStolenKeyOpensRecordedTraffic` and `TestKnownBugAStolenKeyPosesAsAnyoneToItsOwner`.
