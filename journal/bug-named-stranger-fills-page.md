@@ -9,6 +9,8 @@
 **Fix.** Verifying a page and taking its records are two steps. A record is a result once a peer lists it whom enough contacts or replicas call a holder. The same script now fills 0 of 320.
 A read that fails still takes any peer's due posts, since its answer is flagged. It leaves the new ones, of which a page's worth would lift the flag.
 
-**Cost.** No request or wait is added.
+The same member also filled 12 of 320 as a relay, after starting a rumour. A relay that the reader had drawn on a rumour was spared the rule that two contacts must advise relays. That exception is gone, and it now fills none.
 
-**Test.** `TestAPeerThatOneContactCallsAReplicaPutsNoPostInAWholeAnswer`.
+**Cost.** A search that follows a rumour waits for its second route, where the first would do. That was not measured.
+
+**Test.** `TestAPeerThatOneContactCallsAReplicaPutsNoPostInAWholeAnswer`, and the reads with a rumour in `testdata/reads/relays.txt`.

@@ -1,6 +1,6 @@
 # A relay fills a page with posts that were never admitted
 
-**Found by** the project's own tests. An independent test then did it on 12 processes, with one contact's rumour. Still open.
+**Found by** the project's own tests. Still open.
 
 **How it showed.** One relay of a hot query answered with 22 posts that it had just signed. The answer was whole, and the saved posts came only on later pages. Two contacts could name such a relay for any word.
 

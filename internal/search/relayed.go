@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/hot"
-	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -137,7 +136,7 @@ func (g *gather) proven(a pageAnswer) (hot.Page, bool) {
 // isCrowdBorneOut reports whether a relay is more than one contact's choice. Its accomplice could otherwise fill any
 // word's page with new posts that were never admitted. A hot term's contacts shed lookups, so their silence will do.
 func (g *gather) isCrowdBorneOut(by pageAnswer) bool {
-	if len(g.given) > 0 || lease.Set(g.rumoured).Has(by.From) || g.counsel.warm >= witnesses {
+	if len(g.given) > 0 || g.counsel.warm >= witnesses {
 		return true
 	}
 	return g.counsel.denials == 0 && g.Due(by.Asked.Add(g.Link.Late))
@@ -145,7 +144,8 @@ func (g *gather) isCrowdBorneOut(by pageAnswer) bool {
 
 // awaitsRoutes reports whether a relay's page has come before the routes that it takes to judge it.
 func (g *gather) awaitsRoutes(p *pagePeer) bool {
-	return g.awaitsHolders(p) || hasAnswered(p) && g.advised && len(g.Routes()) == 0
+	expected := 1 + btoi(len(g.rumoured) > 0) // a rumour's pages can overtake both of their witnesses
+	return g.awaitsHolders(p) || hasAnswered(p) && g.advised && len(g.Routes()) < expected
 }
 
 // awaitsHolders reports whether a relay has sent votes that cannot be counted yet.
