@@ -52,6 +52,8 @@ type stamps struct {
 	behind   bool
 	// forked says that this run began on a copy.
 	forked bool
+	// moved is as in lease.Memory.
+	moved bool
 	// caughtUpAt is the Unix time at which behind was last cleared, or 0.
 	caughtUpAt int64
 	fellows    map[peerid.ID]lease.Heard
@@ -315,8 +317,9 @@ func (s *stamps) recall(stands standing.Report) lease.Memory {
 	own := s.own(false)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.moved = s.moved || stands.Doubled
 	return lease.Memory{
-		Own: own, CopiedIn: s.copiedIn, WasDoubled: stands.WasDoubled,
+		Own: own, CopiedIn: s.copiedIn, WasDoubled: stands.WasDoubled, Moved: s.moved,
 		Fellows: toTell(s.fellows), Forks: toTell(s.forks), Unshown: toTell(s.unshown),
 	}
 }
