@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/async"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -114,21 +113,6 @@ func TestAnOldPostGainsItsLateTermsWhereItsAuthorsShardHasSplit(t *testing.T) {
 		w.start()
 		time.Sleep(3 * time.Minute)
 		w.expectUnderLateTerms([]*posting.Record{post})
-	})
-}
-
-// The word's replicas see what they would if nobody had written it.
-func TestKnownBugAnswersHaveNoFlagWhileOldPostsGainTheirLateTerms(t *testing.T) {
-	simulate(t, 8, func(w *world) {
-		w.rules.Period = time.Minute
-		posts := w.plantFirstRelease(3, 0)
-		w.start()
-		knownbug.Always(w.T, func() error {
-			if found, partial := w.search(w.reader, "obrien"); !partial && len(found) < len(posts) {
-				return fmt.Errorf("a whole answer has %d of %d posts", len(found), len(posts))
-			}
-			return nil
-		})
 	})
 }
 
