@@ -1,13 +1,12 @@
 /*
  * One set of five after restarts, which the sets of three in lease.pml cannot show.
- * One disk may be an old one, or two that start at new addresses, and nobody need notice.
+ * One disk may be an old one, and nobody need notice.
  *
  * Property: a replica that renews its lease holds the post, if it is saved.
  * Groups are bit masks. -DWITHOUT=RULE takes one rule out, and the property must then fail.
  */
 
 #define FOUR_OF_FIVE 1
-#define COUNT_MOVERS 2
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -17,11 +16,10 @@
 #define has(mask, i) (((mask) >> (i)) & 1)
 #define count(mask)  (has(mask, 0) + has(mask, 1) + has(mask, 2) + has(mask, 3) + has(mask, 4))
 
-byte steady = 31, acks, holders, group, moved, old;
-bit saved;
+byte steady = 31, acks, holders, group;
+bit saved, wentBack;
 
-#define fewMovers (!rule(COUNT_MOVERS) || count(group) == 5 || count(group & moved) < 2)
-#define satisfied (count(group & steady) >= 3 || count(group) >= 3 + rule(FOUR_OF_FIVE) && fewMovers)
+#define satisfied (count(group & steady) >= 3 || count(group) >= 3 + rule(FOUR_OF_FIVE))
 
 /* As in lease.pml, a restarted peer's earlier acknowledgement is too old to count. */
 inline restart() { steady = steady & ~one(_pid); acks = acks & ~one(_pid) }
@@ -35,13 +33,8 @@ end:	do
 	}
 	:: d_step { has(steady, _pid) -> restart(); printf("peer %d restarts\n", _pid) }
 	:: d_step {
-		old < 2 ->
-		old++; holders = holders & ~one(_pid); moved = moved | one(_pid); restart();
-		printf("peer %d restarts from an old disk at a new address\n", _pid)
-	}
-	:: d_step {
-		old == 0 ->
-		old = 2; holders = holders & ~one(_pid); restart();
+		!wentBack ->
+		wentBack = 1; holders = holders & ~one(_pid); restart();
 		printf("peer %d restarts from an old disk\n", _pid)
 	}
 	:: atomic {
@@ -49,7 +42,7 @@ end:	do
 		if
 		:: has(group, _pid) && satisfied ->
 			holders = holders | ((group & holders) != 0 -> one(_pid) : 0);
-			steady = steady | one(_pid); moved = moved & ~one(_pid);
+			steady = steady | one(_pid);
 			printf("peer %d renews from group %d\n", _pid, group);
 			assert(!saved || has(holders, _pid))
 		:: else

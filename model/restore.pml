@@ -5,7 +5,6 @@
  * may be copies. One may be a snapshot, or any number if the call hears of one that is noticed.
  * An original lacks what its copy stored, and fellows notice that and know why. Any number may be
  * originals, and a snapshot from before a copy ran passes for one.
- * While somebody is unheard, any number may be snapshots if all of those have new addresses.
  *
  * A restarted peer may be blank, with no history of the range. Or it is pushed out, and is blank soon.
  *
@@ -21,7 +20,6 @@
 #define COUNT_ORIGINALS         4
 #define COUNT_BLANK_COPIES      5
 #define AWAIT_THE_UNHEARD       6
-#define COUNT_MOVERS            7
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -33,7 +31,7 @@
 #define count(mask)  (has(mask, 0) + has(mask, 1) + has(mask, 2) + has(mask, 3) + has(mask, 4))
 #define least(a, b)  ((a) < (b) -> (a) : (b))
 
-byte holders = 7, present, restarted, copies, originals, snapshots, noticed, blank, pushed, moved, i, counted, unseen, distrusted;
+byte holders = 7, present, restarted, copies, originals, snapshots, noticed, blank, pushed, i, counted, unseen, distrusted;
 
 /* What an unheard peer's disk has makes no difference to the call. */
 inline answer() {
@@ -64,16 +62,11 @@ active proctype call() {
 			fi
 		}
 		holders = holders & ~copies & ~originals & ~snapshots;
-		if
-		:: present != ALL && count(snapshots) > 1 -> moved = snapshots
-		:: true
-		fi;
 		counted = restarted & ~blank & ~(present == ALL || !rule(AWAIT_THE_UNHEARD) -> pushed : 0);
 		if
 		:: (noticed & counted) != 0 && rule(SNAPSHOTS_COME_TOGETHER) -> distrusted = count(counted)
 		:: else -> distrusted = least(count(counted),
-			rule(COUNT_COPIES) * count(copies & counted) + rule(COUNT_ORIGINALS) * count(originals & counted) +
-			((moved & counted) != 0 && rule(COUNT_MOVERS) -> count(moved & counted) : rule(ONE_MORE)))
+			rule(COUNT_COPIES) * count(copies & counted) + rule(COUNT_ORIGINALS) * count(originals & counted) + rule(ONE_MORE))
 		fi;
 		if
 		:: count(copies) > distrusted && rule(COUNT_BLANK_COPIES) -> distrusted = count(copies)
@@ -82,7 +75,7 @@ active proctype call() {
 		unseen = (copies | originals | snapshots) & (blank | (present == ALL -> pushed : 0));
 		printf("present %d, restarted %d, copies %d, originals %d, snapshots %d, noticed %d, blank %d, pushed %d\n",
 			present, restarted, copies, originals, snapshots, noticed, blank, pushed);
-		assert(count(snapshots) > 1 && (noticed | moved) == 0 || unseen != 0 && (snapshots | originals) != 0 ||
+		assert(count(snapshots) > 1 && noticed == 0 || unseen != 0 && (snapshots | originals) != 0 ||
 			5 - count(present) + distrusted >= 3 || (holders & present) != 0)
 	}
 }

@@ -35,9 +35,9 @@ func (p *Present) fellBack(present []Present, lone bool) bool {
 // distrusted counts the restarted peers that may have lost writes: the copies and their originals, and one more. If a disk
 // has gone back and does not know it, as after a snapshot of its volume, so may all of theirs.
 // Those that are pushed out are worth waiting on only while somebody may yet bring what they lost.
-// Nor is the one more once all the unheard are retired. While any is unheard, each that has moved may be that one.
+// Nor is the one more once all the unheard are retired.
 func distrusted(present []Present, someUnheard, allRetired bool) int {
-	restarted, copies, movers, unaware := 0, 0, 0, false
+	restarted, copies, unaware := 0, 0, false
 	for i := range present {
 		p := &present[i]
 		if !p.Restarted || p.PushedOut && !someUnheard {
@@ -50,12 +50,11 @@ func distrusted(present []Present, someUnheard, allRetired bool) int {
 		}
 		behind, explained := p.objections(present)
 		copies, unaware = copies+btoi(behind), unaware || !explained
-		movers += btoi(p.Memory.Moved && !behind && someUnheard)
 	}
 	if unaware {
 		return restarted
 	}
-	return min(restarted, copies+max(movers, 1)*btoi(!allRetired))
+	return min(restarted, copies+btoi(!allRetired))
 }
 
 // mostlyCopies reports whether copies are a majority of a set. They may have replaced it with one that nobody here knows of.

@@ -70,8 +70,6 @@ type Memory struct {
 	Unshown []Heard `cbor:"5,keyasint,omitzero"`
 	// WasDoubled is as in standing.Report.
 	WasDoubled bool `cbor:"6,keyasint,omitzero"`
-	// Moved says that it has been so in this run, as a snapshot is that starts at a new address.
-	Moved bool `cbor:"7,keyasint,omitzero"`
 }
 
 // Within reports whether it lists no more than a reply may.
@@ -125,12 +123,11 @@ func (s *State) MayBeOld(self Self, reports []Report) bool {
 
 // onlyRestarted reports whether no member of a set knows of an old disk among those that have yet to catch up,
 // and too few are copies or silent to have saved a write, or replaced the set, by themselves.
-// While one is silent, those that have moved count as copies: their originals may be running beside it, beyond a cut.
 func onlyRestarted(s Set, group []Report) bool {
 	members := slices.DeleteFunc(slices.Clone(group), func(r Report) bool { return r.Liar || !s.Has(r.From) })
 	copies := 0
 	for _, r := range members {
-		copies += btoi(r.copied() || !r.Proven && r.Memory.Moved && len(members) < len(s))
+		copies += btoi(r.copied())
 		objects := func(fellow Report) bool { return slices.ContainsFunc(fellow.Memory.Fellows, r.wentBack) }
 		if r.NoMemory || !r.Proven && slices.ContainsFunc(members, objects) {
 			return false

@@ -20,9 +20,6 @@ func (l *leasing) renew(t *table, level standing.Level, now time.Duration) (next
 	l.renewer = lease.Self{ID: l.self, Memory: l.stamps.recall(stands), Wall: wall, Doubled: stands.Doubled}
 	next = &table{stretches: make([]stretch, 0, len(t.stretches))}
 	for _, s := range t.stretches {
-		if stands.Doubled {
-			s.Proven = false // it may have renewed before it knew of its new address
-		}
 		if slices.Contains(l.requested, s.name) {
 			s.confirmed = nil
 		}

@@ -52,8 +52,6 @@ type stamps struct {
 	behind   bool
 	// forked says that this run began on a copy.
 	forked bool
-	// moved is as in lease.Memory.
-	moved bool
 	// caughtUpAt is the Unix time at which behind was last cleared, or 0.
 	caughtUpAt int64
 	fellows    map[peerid.ID]lease.Heard
@@ -317,9 +315,8 @@ func (s *stamps) recall(stands standing.Report) lease.Memory {
 	own := s.own(false)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.moved = s.moved || stands.Doubled
 	return lease.Memory{
-		Own: own, CopiedIn: s.copiedIn, WasDoubled: stands.WasDoubled, Moved: s.moved,
+		Own: own, CopiedIn: s.copiedIn, WasDoubled: stands.WasDoubled,
 		Fellows: toTell(s.fellows), Forks: toTell(s.forks), Unshown: toTell(s.unshown),
 	}
 }

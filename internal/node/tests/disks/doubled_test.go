@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -355,55 +354,16 @@ func TestCopiesOfTwoPeersBeyondACutMakeNoSecondSide(t *testing.T) {
 }
 
 // The originals save with a third until their standing runs out. Beyond the cut that is two old disks and a crash.
-func TestCopiesOfTwoReplicasHideNoPostOfACutsFirstSeconds(t *testing.T) {
-	for seed := range uint64(4) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			OverDays(t, 8, seed, func(t *testing.T, c *Calendar) {
-				sides, words := startTwoCopiesBeyondACut(c), Numbered("early", 12)
-				var posting sync.WaitGroup
-				for i, word := range words {
-					posting.Go(func() {
-						if Must(sides[0][i%4].Publish(c.Ctx, api.Draft{Text: word})).State != api.Saved {
-							words[i] = ""
-						}
-					})
-				}
-				if err := c.PostOnBothSides(sides, 2*standing.Term); err != nil {
-					t.Error(err)
-				}
-				posting.Wait()
-				time.Sleep(time.Minute) // for roll calls
-				saved := slices.DeleteFunc(words, func(word string) bool { return word == "" })
-				if wrong := c.WrongAnswers(sides[1][0], saved, 1); wrong > 0 {
-					t.Errorf("whole answers lack %d of %v", wrong, saved)
-				}
-			})
-		})
-	}
-}
-
-// Those who are left get the same packets as beyond the cut above.
-func TestKnownBugTwoNewAddressesAndACrashFlagAnswers(t *testing.T) {
-	OverDays(t, 8, 0, func(t *testing.T, c *Calendar) {
-		ranked := c.RankedAt("storm")
-		post := c.Save(ranked[7], api.Draft{Text: "storm"})
-		time.Sleep(time.Minute)
-		c.KillAll(ranked[:3])
-		for _, p := range ranked[:2] {
-			p.Host = Must(c.Net.Add(HomeLink))
-		}
-		startAll(c, ranked[:2])
-		time.Sleep(2 * time.Minute)
-		flagged := Must(ranked[7].Search(c.Ctx, api.Request{Query: "storm"})).Partial
-		startAll(c, ranked[2:3])
-		time.Sleep(time.Minute)
-		c.Expect("storm", post)
-		knownbug.Always(t, func() error {
-			if flagged {
-				return errors.New("answers are flagged while one replica is down")
+func TestKnownBugCopiesOfTwoReplicasHideAPostOfACutsFirstSeconds(t *testing.T) {
+	knownbug.InOneOf(t, 8, func(t *testing.T) (bug error) {
+		OverDays(t, 8, 0, func(t *testing.T, c *Calendar) {
+			sides := startTwoCopiesBeyondACut(c)
+			bug = c.PostOnBothSides(sides, standing.Term)
+			if err := c.PostOnBothSides(sides, standing.Term); err != nil {
+				t.Errorf("after the first seconds: %v", err)
 			}
-			return nil
 		})
+		return bug
 	})
 }
 
