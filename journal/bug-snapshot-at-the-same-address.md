@@ -19,3 +19,6 @@ Their originals save a post with a third replica, for the 18 s that a standing l
 | The originals take a census before each write | A round trip to a sample of the network for every acknowledgement. It would also miss a post from between the snapshot and the cut. |
 | Take every restart at a new address for a backup | Its twin is a crash while two fellows restart with new addresses. Their range would be flagged for a day, and so would a whole network that has moved. The promises allow 60 s when all restart and a fifth stay away. Not built. |
 | **The operator deletes the `mark-` files** | Chosen, as for [any snapshot](snapshots-nobody-can-notice.md). `TestDeclaredCopiesOfTwoReplicasHideNoPostOfACutsFirstSeconds` and `TestADeclaredCopyAtItsOriginalsAddressMakesNoSecondSide` show that it is enough in both cases. |
+
+**An attempt.** A peer at a new address was made to count as a copy only while some member is silent, in renewals and roll calls. It also had to forget that it had caught up, since it renews before it learns its address.
+That flagged the answers on four seeds of four, and the models held. But two new addresses beside one crash then kept a range flagged until the third replica returned, and `TestThreeOfFourAtNewAddressesGoOnWithoutTheFourth` failed. It was not kept.
