@@ -7,6 +7,7 @@
 **Cause.** A read that [the turnstile](shedding.md) kept out had two endings: a flagged answer if the peer took itself to be in a cut, and otherwise a refusal.
 
 **Fix.** It always gets the flagged answer. The guess at a cut is gone.
+An independent test then found that half of the requests for trends were made all the same, and ended in an error. That is mended.
 
 **Cost.** Callers get no `Retry-After`, and cannot tell overload from a cut by the answer.
 

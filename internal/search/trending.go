@@ -65,8 +65,12 @@ func (r *Reader) Trending(ctx context.Context, request api.Request, me Me) (api.
 	within, cancel := r.inTime(r.ctx, Deadline) // others may be waiting for the survey, so it outlives ctx
 	defer cancel()
 	var s survey
+	latest := r.trends.latest
+	if ctx.Err() != nil {
+		latest = nil // a busy peer has given it no time, and select would choose by chance
+	}
 	select {
-	case s = <-r.trends.latest:
+	case s = <-latest:
 	case <-ctx.Done():
 		return api.Answer[api.Trend]{Partial: true}, ctx.Err()
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -45,6 +46,12 @@ func TestABusyPeerAnswersEveryRead(t *testing.T) {
 			reads.Go(func() { flagged.Add(flagsOf(t, Must(phone.People(w.Ctx, api.Request{Query: "ana"})))) })
 			reads.Go(func() { flagged.Add(flagsOf(t, Must(phone.Profile(w.Ctx, ana.Key)))) })
 			reads.Go(func() { flagged.Add(flagsOf(t, Must(phone.Post(w.Ctx, post.ID)))) })
+		}
+		synctest.Wait()
+		for range 20 {
+			if answer, err := phone.Trending(w.Ctx, api.Request{}); err != nil || !answer.Partial {
+				t.Errorf("the trends are %+v: %v", answer, err)
+			}
 		}
 		if reads.Wait(); flagged.Load() == 0 {
 			t.Error("the peer was never busy")
