@@ -284,11 +284,18 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 
 ## Further bugs
 
+- [bug-advertise-without-hairpin](bug-advertise-without-hairpin.md)
 - [bug-all-relays-busy](bug-all-relays-busy.md)
 - [bug-any-page-reads-closed-gateway](bug-any-page-reads-closed-gateway.md)
+- [bug-api-flag-waits-for-a-stalled-peer](bug-api-flag-waits-for-a-stalled-peer.md)
+- [bug-app-delete-refused-by-slow-clock](bug-app-delete-refused-by-slow-clock.md)
 - [bug-backlog-saves-nothing-for-minutes](bug-backlog-saves-nothing-for-minutes.md)
+- [bug-borrower-wastes-loans](bug-borrower-wastes-loans.md)
 - [bug-bring-amplifies](bug-bring-amplifies.md)
+- [bug-busy-peer-refuses-searches](bug-busy-peer-refuses-searches.md)
+- [bug-busy-set-collapses-after-two-losses](bug-busy-set-collapses-after-two-losses.md)
 - [bug-cancel-in-backup-leaves-post-public](bug-cancel-in-backup-leaves-post-public.md)
+- [bug-cancelled-delete-is-made](bug-cancelled-delete-is-made.md)
 - [bug-cancelled-key-profile-is-made](bug-cancelled-key-profile-is-made.md)
 - [bug-caught-token-lasts](bug-caught-token-lasts.md)
 - [bug-checker-excuses-gaps](bug-checker-excuses-gaps.md)
@@ -297,12 +304,19 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-closed-founder-never-says-so](bug-closed-founder-never-says-so.md)
 - [bug-confirmed-edit-revives-undone-field](bug-confirmed-edit-revives-undone-field.md)
 - [bug-confirmed-rename-is-dropped](bug-confirmed-rename-is-dropped.md)
+- [bug-copies-and-losses-look-alike](bug-copies-and-losses-look-alike.md)
 - [bug-corrected-clock-revives-profile](bug-corrected-clock-revives-profile.md)
+- [bug-crossing-edits-lose-one](bug-crossing-edits-lose-one.md)
+- [bug-cut-ends-a-wait-with-last-copies](bug-cut-ends-a-wait-with-last-copies.md)
+- [bug-cutoff-overtakes-spared-post](bug-cutoff-overtakes-spared-post.md)
 - [bug-dead-streams-lock-out-caller](bug-dead-streams-lock-out-caller.md)
 - [bug-delete-misses-redated-post](bug-delete-misses-redated-post.md)
 - [bug-delete-misses-rival-lane](bug-delete-misses-rival-lane.md)
 - [bug-deletes-grow-store-past-max-disk](bug-deletes-grow-store-past-max-disk.md)
+- [bug-departures-cost-a-majority](bug-departures-cost-a-majority.md)
+- [bug-dispute-unflagged-while-copied](bug-dispute-unflagged-while-copied.md)
 - [bug-empty-answer-beside-references](bug-empty-answer-beside-references.md)
+- [bug-everybody-answers-and-nobody-saves](bug-everybody-answers-and-nobody-saves.md)
 - [bug-excluded-name-shown-in-a-stall](bug-excluded-name-shown-in-a-stall.md)
 - [bug-export-holds-deleted-posts](bug-export-holds-deleted-posts.md)
 - [bug-export-of-long-posts-fails](bug-export-of-long-posts-fails.md)
@@ -316,6 +330,9 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-flagged-people-end-at-400](bug-flagged-people-end-at-400.md)
 - [bug-fold-panics-among-many-hot-words](bug-fold-panics-among-many-hot-words.md)
 - [bug-follows-lose-results](bug-follows-lose-results.md)
+- [bug-fourth-contact-flags-hot-tags](bug-fourth-contact-flags-hot-tags.md)
+- [bug-full-members-flag-searches](bug-full-members-flag-searches.md)
+- [bug-full-peer-never-stops](bug-full-peer-never-stops.md)
 - [bug-full-replica-stops-deletes](bug-full-replica-stops-deletes.md)
 - [bug-full-then-frozen-disk-hangs-status](bug-full-then-frozen-disk-hangs-status.md)
 - [bug-gateway-answers-writes-late](bug-gateway-answers-writes-late.md)
@@ -326,6 +343,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-guarded-post-answered-after-ten-seconds](bug-guarded-post-answered-after-ten-seconds.md)
 - [bug-guarded-post-hangs-in-a-stall](bug-guarded-post-hangs-in-a-stall.md)
 - [bug-hashtag-span-finds-nothing](bug-hashtag-span-finds-nothing.md)
+- [bug-held-edit-undoes-later-one](bug-held-edit-undoes-later-one.md)
 - [bug-hex-name-exports-nothing](bug-hex-name-exports-nothing.md)
 - [bug-idle-connections-hang-gateway](bug-idle-connections-hang-gateway.md)
 - [bug-import-advice-publishes-private-instagram](bug-import-advice-publishes-private-instagram.md)
@@ -340,6 +358,10 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-key-purge-never-starts-on-a-slow-link](bug-key-purge-never-starts-on-a-slow-link.md)
 - [bug-key-purge-spares-last-post](bug-key-purge-spares-last-post.md)
 - [bug-lan-device-fills-memory](bug-lan-device-fills-memory.md)
+- [bug-lane-remembers-lost-handover](bug-lane-remembers-lost-handover.md)
+- [bug-late-replies-backdate-posts](bug-late-replies-backdate-posts.md)
+- [bug-late-terms-leave-with-their-holders](bug-late-terms-leave-with-their-holders.md)
+- [bug-late-terms-unflagged](bug-late-terms-unflagged.md)
 - [bug-live-hot-misses-late-post](bug-live-hot-misses-late-post.md)
 - [bug-live-search-never-catches-up-on-a-thin-link](bug-live-search-never-catches-up-on-a-thin-link.md)
 - [bug-live-search-stalls-behind-nginx](bug-live-search-stalls-behind-nginx.md)
@@ -347,18 +369,27 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-lone-handover-dropped](bug-lone-handover-dropped.md)
 - [bug-long-list-unhides-kept-keys](bug-long-list-unhides-kept-keys.md)
 - [bug-long-s-passes-for-as](bug-long-s-passes-for-as.md)
+- [bug-lookup-of-holders-deafens-a-read](bug-lookup-of-holders-deafens-a-read.md)
+- [bug-lost-post-flagged-for-a-day](bug-lost-post-flagged-for-a-day.md)
+- [bug-made-up-member-draws-pages](bug-made-up-member-draws-pages.md)
 - [bug-made-up-vote-evicts-honest-members](bug-made-up-vote-evicts-honest-members.md)
 - [bug-mapped-homes-never-restart](bug-mapped-homes-never-restart.md)
 - [bug-mapped-port-outlives-its-router](bug-mapped-port-outlives-its-router.md)
 - [bug-max-disk-never-says-full](bug-max-disk-never-says-full.md)
 - [bug-module-drops-from-name](bug-module-drops-from-name.md)
 - [bug-module-signs-backdated-profile](bug-module-signs-backdated-profile.md)
+- [bug-most-voters-lost-stop-writes](bug-most-voters-lost-stop-writes.md)
 - [bug-mute-list-wiped-by-new-device](bug-mute-list-wiped-by-new-device.md)
 - [bug-muted-spam-empties-trending](bug-muted-spam-empties-trending.md)
+- [bug-named-stranger-fills-page](bug-named-stranger-fills-page.md)
+- [bug-nat64-unused-beside-link-local-ipv4](bug-nat64-unused-beside-link-local-ipv4.md)
 - [bug-natpmp-lifetime-ignored](bug-natpmp-lifetime-ignored.md)
+- [bug-new-standbys-flag-two-stalls](bug-new-standbys-flag-two-stalls.md)
 - [bug-newest-deletes-other-services-post](bug-newest-deletes-other-services-post.md)
+- [bug-nginx-example-hides-the-host](bug-nginx-example-hides-the-host.md)
 - [bug-null-as-purges-default](bug-null-as-purges-default.md)
 - [bug-old-unmute-delists-key](bug-old-unmute-delists-key.md)
+- [bug-one-liar-shows-a-siblings-old-name](bug-one-liar-shows-a-siblings-old-name.md)
 - [bug-one-liars-debt-flags-a-day](bug-one-liars-debt-flags-a-day.md)
 - [bug-one-member-bans-honest-peers](bug-one-member-bans-honest-peers.md)
 - [bug-one-post-breaks-module-searches](bug-one-post-breaks-module-searches.md)
@@ -371,55 +402,79 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-page-key-purge-spares-last-post](bug-page-key-purge-spares-last-post.md)
 - [bug-page-misreports-sends](bug-page-misreports-sends.md)
 - [bug-page-mixes-drafts](bug-page-mixes-drafts.md)
+- [bug-page-publishes-unseen-mutes](bug-page-publishes-unseen-mutes.md)
 - [bug-page-removes-namesake](bug-page-removes-namesake.md)
 - [bug-page-resends-cancelled-edit](bug-page-resends-cancelled-edit.md)
 - [bug-page-saves-profile-without-held-fields](bug-page-saves-profile-without-held-fields.md)
 - [bug-page-try-again-drops-first-page](bug-page-try-again-drops-first-page.md)
+- [bug-pending-change-empties-list](bug-pending-change-empties-list.md)
 - [bug-pending-rename-hides-person](bug-pending-rename-hides-person.md)
 - [bug-people-paging-sticks-on-long-bios](bug-people-paging-sticks-on-long-bios.md)
 - [bug-person-edited-between-pages](bug-person-edited-between-pages.md)
+- [bug-port-stays-unmapped-after-an-outage](bug-port-stays-unmapped-after-an-outage.md)
 - [bug-private-mute-published-while-waiting](bug-private-mute-published-while-waiting.md)
 - [bug-profile-edit-never-saved-on-a-slow-link](bug-profile-edit-never-saved-on-a-slow-link.md)
 - [bug-profiles-in-card-shard-stop-author](bug-profiles-in-card-shard-stop-author.md)
 - [bug-proxy-merges-gateway-callers](bug-proxy-merges-gateway-callers.md)
+- [bug-purge-misses-unrestored-post](bug-purge-misses-unrestored-post.md)
 - [bug-purge-never-ends-on-a-thin-link](bug-purge-never-ends-on-a-thin-link.md)
+- [bug-purge-on-lone-side-holds-nothing](bug-purge-on-lone-side-holds-nothing.md)
 - [bug-purge-until-year-one-deletes-all](bug-purge-until-year-one-deletes-all.md)
 - [bug-recheck-mends-into-lost-lane](bug-recheck-mends-into-lost-lane.md)
 - [bug-rechecks-miss-shards](bug-rechecks-miss-shards.md)
 - [bug-redated-post-loses-its-thread](bug-redated-post-loses-its-thread.md)
 - [bug-reformed-set-never-saves](bug-reformed-set-never-saves.md)
+- [bug-refounded-network-answers-whole](bug-refounded-network-answers-whole.md)
+- [bug-relay-fills-page](bug-relay-fills-page.md)
 - [bug-renamed-default-loses-mutes](bug-renamed-default-loses-mutes.md)
 - [bug-repair-skips-folded-range](bug-repair-skips-folded-range.md)
+- [bug-repaired-post-misses-its-recall](bug-repaired-post-misses-its-recall.md)
+- [bug-repeat-misses-redated-post](bug-repeat-misses-redated-post.md)
 - [bug-replacing-machines-loses-large-range](bug-replacing-machines-loses-large-range.md)
+- [bug-replay-after-quick-restart](bug-replay-after-quick-restart.md)
 - [bug-reply-to-first-id-unfound](bug-reply-to-first-id-unfound.md)
 - [bug-reply-waits-for-held-post](bug-reply-waits-for-held-post.md)
 - [bug-restarted-peers-join-before-copying](bug-restarted-peers-join-before-copying.md)
+- [bug-restore-in-place-unnoticed](bug-restore-in-place-unnoticed.md)
 - [bug-restore-leaves-cards](bug-restore-leaves-cards.md)
 - [bug-restore-leaves-deletes](bug-restore-leaves-deletes.md)
 - [bug-restore-picks-stale-profile](bug-restore-picks-stale-profile.md)
 - [bug-restored-cutoff-loses-kept-posts](bug-restored-cutoff-loses-kept-posts.md)
 - [bug-restored-peer-cuts-off-all-three](bug-restored-peer-cuts-off-all-three.md)
 - [bug-restored-peer-is-banned](bug-restored-peer-is-banned.md)
+- [bug-restorer-stops-with-its-posts](bug-restorer-stops-with-its-posts.md)
+- [bug-restoring-flag-has-holes](bug-restoring-flag-has-holes.md)
 - [bug-restoring-is-unflagged](bug-restoring-is-unflagged.md)
 - [bug-retire-loses-surviving-post](bug-retire-loses-surviving-post.md)
 - [bug-retired-majority-posts-vanish](bug-retired-majority-posts-vanish.md)
 - [bug-retired-pair-saved-with-newcomers](bug-retired-pair-saved-with-newcomers.md)
+- [bug-retired-voters-leave-no-set](bug-retired-voters-leave-no-set.md)
+- [bug-retired-witnesses-of-a-crowd](bug-retired-witnesses-of-a-crowd.md)
 - [bug-router-restarts-cut-network-off](bug-router-restarts-cut-network-off.md)
 - [bug-saved-version-goes-back](bug-saved-version-goes-back.md)
 - [bug-shared-authors-counted-again](bug-shared-authors-counted-again.md)
 - [bug-short-references-hide-ties](bug-short-references-hide-ties.md)
 - [bug-slow-disk-answers-posts-late](bug-slow-disk-answers-posts-late.md)
 - [bug-slow-link-cannot-withdraw-or-leave](bug-slow-link-cannot-withdraw-or-leave.md)
+- [bug-small-mtu-hides-words](bug-small-mtu-hides-words.md)
+- [bug-snapshot-as-fifth-vote](bug-snapshot-as-fifth-vote.md)
+- [bug-snapshot-resumes-cancelled-purge](bug-snapshot-resumes-cancelled-purge.md)
 - [bug-stale-roll-call-hides-post](bug-stale-roll-call-hides-post.md)
 - [bug-stale-votes](bug-stale-votes.md)
 - [bug-strangers-visits-starve-searches](bug-strangers-visits-starve-searches.md)
 - [bug-stream-misses-deletes-of-hidden-authors](bug-stream-misses-deletes-of-hidden-authors.md)
 - [bug-swamped-member-calls-itself-unreachable](bug-swamped-member-calls-itself-unreachable.md)
 - [bug-thin-link-measured-wrongly](bug-thin-link-measured-wrongly.md)
+- [bug-thin-member-floods-and-keeps-its-posts](bug-thin-member-floods-and-keeps-its-posts.md)
+- [bug-three-liars-feign-a-fold-or-outline](bug-three-liars-feign-a-fold-or-outline.md)
+- [bug-three-liars-give-a-whole-answer](bug-three-liars-give-a-whole-answer.md)
+- [bug-three-peers-on-one-machine](bug-three-peers-on-one-machine.md)
 - [bug-three-returners-flag-a-day](bug-three-returners-flag-a-day.md)
 - [bug-to-me-without-identity](bug-to-me-without-identity.md)
 - [bug-tombstone-hides-post-in-fold](bug-tombstone-hides-post-in-fold.md)
+- [bug-tombstone-travels-without-its-duty](bug-tombstone-travels-without-its-duty.md)
 - [bug-twin-keys-ban-honest-replicas](bug-twin-keys-ban-honest-replicas.md)
+- [bug-two-crowds-two-sides](bug-two-crowds-two-sides.md)
 - [bug-undone-edit-is-held](bug-undone-edit-is-held.md)
 - [bug-undone-edit-is-published](bug-undone-edit-is-published.md)
 - [bug-unknown-delete-pending-after-a-stall](bug-unknown-delete-pending-after-a-stall.md)
@@ -429,4 +484,6 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-upnp-renews-old-lan-address](bug-upnp-renews-old-lan-address.md)
 - [bug-withdrawn-mutes-stay-public](bug-withdrawn-mutes-stay-public.md)
 - [bug-write-waits-out-a-freeze](bug-write-waits-out-a-freeze.md)
+- [bug-writes-are-done-and-then-refused](bug-writes-are-done-and-then-refused.md)
+- [bug-young-twenty-cut-off](bug-young-twenty-cut-off.md)
 - [tests-put-back](tests-put-back.md)
