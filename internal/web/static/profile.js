@@ -87,6 +87,9 @@ async function load({ keepsFocus = false } = {}) {
   loading.abort();
   const { signal } = (loading = new AbortController());
   form = null;
+  // The focus waits on the title. Anywhere else it is the member's choice, which a late reply must not undo.
+  const title = byId("profile-title");
+  if (!keepsFocus) title.focus();
   setBusy(true);
   // Nothing of the identity that was shown before may stay within reach.
   for (const field of Object.values(fields)) field.value = "";
@@ -95,7 +98,7 @@ async function load({ keepsFocus = false } = {}) {
   let outcome = await read(signal);
   if (signal.aborted) return;
   fillForm(outcome, signal);
-  if (!keepsFocus) fields.username.focus();
+  if (document.activeElement === title) fields.username.focus();
   while (outcome.hasFailed) {
     await sleep(retryMs);
     if (signal.aborted || !byId("profile-dialog").open) return;

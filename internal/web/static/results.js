@@ -93,10 +93,12 @@ export class Results {
     const isEmptied = this.#isFromBefore && this.#failure;
     if (!this.#answer?.next || isEmptied) return this.refresh();
     const last = list.lastElementChild;
+    const focused = document.activeElement;
     this.#stale ||= Boolean(this.#loading);
     list.ariaBusy = true;
     const pages = await this.#load(this.#answer.next, () => true);
     if (!pages) return;
+    const hasMovedOn = document.activeElement !== focused;
     this.#answer = pages.answer;
     this.#asked += pages.results.length;
     this.#gaps ||= pages.gaps;
@@ -104,7 +106,7 @@ export class Results {
     this.#merge(pages.results);
     this.#extendTo(pages.results);
     this.#settle();
-    if (last?.isConnected) last.nextElementSibling?.focus();
+    if (!hasMovedOn && last?.isConnected) last.nextElementSibling?.focus();
   }
 
   /** Asks again for all that is shown, and mends the list in place. isRoutine leaves an unchanged account alone. */
