@@ -9,7 +9,7 @@
 **Fix.** Their quorums share a replica, which already told the second writer what it had held. Whoever is so shown a version that it did not build on signs a third, one above the later, with the changes of both. If both are shown, they sign the same record. A removal wins over an edit that keeps the username.
 A version that shows in the admission, before anything is sent, is simply built on.
 
-An earlier edit is put on top only if none of its steps has failed since it read the profile. Then the two requests overlapped, and either order is true.
+An earlier edit is put on top only if none of its steps has failed since it read the profile. That proved [wrong](bug-woken-edit-undoes-later-saved-edit.md), and such an edit is now held.
 An edit that was sent and then met an outage or a restart used to give way in silence. It is now held, as an unsent one is.
 
 **Not chosen.** Replicas that refuse a version whose base is not theirs. That needs a new field, and three writers can split five replicas so that none has a quorum.

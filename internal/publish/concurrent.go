@@ -8,29 +8,22 @@ import (
 )
 
 // Two devices may each read a profile before the other's change arrives. Their quorums share a replica, which shows
-// the first version to the writer of the second. Whoever is shown one signs a third, with the changes of both.
+// the first version to the writer of the second. One who is shown an earlier version signs a third, with the changes
+// of both. One who is shown a later version asks the member, since that may have taken its changes back on purpose.
 
 // footing is what a profile that was signed here rests on.
 type footing struct {
 	// base is the newest version that the network had before it went out, and kept are the fields that it has from that.
 	base *posting.Record
 	kept Fields
-	// lapsed says that a step has failed since, so that a later version may have been made long after.
-	lapsed bool
 }
 
-// lost returns the fields that the earlier of two versions has changed, and that the later has undone unknowingly.
+// lost returns the fields that an earlier version has changed, and that the device's own has undone unknowingly.
 func (f footing) lost(own, other *posting.Record) Fields {
-	mine, theirs := differing(f.base, own), differing(f.base, other)
-	switch {
-	case !other.Supersedes(f.base), Newest(own, other).IsRemoval():
-		return 0
-	case own.Supersedes(other):
-		return theirs &^ mine & f.kept
-	case f.lapsed:
+	if !other.Supersedes(f.base) || !own.Supersedes(other) || own.IsRemoval() {
 		return 0
 	}
-	return mine &^ theirs &^ f.kept
+	return differing(f.base, other) &^ differing(f.base, own) & f.kept
 }
 
 // withConcurrent takes in the versions that a step has met. The attempt ends if there is another record to send.
@@ -39,15 +32,16 @@ func (j *job) withConcurrent(r report) report {
 		return r
 	}
 	if j.footing.base == nil { // it was sent before a restart
-		j.footing = footing{base: j.subject, lapsed: true}
+		j.footing = footing{base: j.subject}
 	}
 	others := slices.DeleteFunc(slices.Clone(r.met), func(other *posting.Record) bool { return !rivals(j.subject, other) })
+	if newest := Newest(others...); j.Sent && newest.Supersedes(j.subject) && j.passedOver(newest) != 0 {
+		return report{err: j.holdSent(newest)}
+	}
 	for _, other := range others {
 		switch lost := j.footing.lost(j.subject, other); {
 		case j.Sent && lost != 0:
 			return report{err: cmp.Or(j.unite(other, lost), errAgain), met: r.met}
-		case j.Sent && j.footing.lapsed && other.Supersedes(j.subject) && j.passedOver(Newest(others...)) != 0:
-			return report{err: j.holdSent(Newest(others...))}
 		case j.Sent, other.Supersedes(j.subject):
 		case lost != 0: // the next attempt builds on it
 			_, err := j.See([]*posting.Record{other})
@@ -56,7 +50,6 @@ func (j *job) withConcurrent(r report) report {
 			j.footing.base = Newest(j.footing.base, other)
 		}
 	}
-	j.footing.lapsed = j.footing.lapsed || r.err != nil
 	return r
 }
 
@@ -69,12 +62,9 @@ func (j *job) holdSent(later *posting.Record) error {
 	return j.holdBelow(later)
 }
 
-// unite carries on with a version above the job's and another, which has some fields of the earlier.
-func (j *job) unite(other *posting.Record, lost Fields) error {
-	earlier, later := j.subject, other
-	if earlier.Supersedes(later) {
-		earlier, later = later, earlier
-	}
+// unite carries on with a version above the job's, which has some fields of an earlier one.
+func (j *job) unite(earlier *posting.Record, lost Fields) error {
+	later := j.subject
 	if earlier.IsRemoval() && lost&username != 0 {
 		lost = allFields
 	}

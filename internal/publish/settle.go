@@ -37,10 +37,13 @@ func (j *job) saveSent() error {
 		return cmp.Or(err, errAgain)
 	}
 	settled := j.settles(pending)
-	keeps := j.Keeps
+	keeps, base := j.Keeps, j.Base
+	if j.Rank != 0 {
+		j.Base = j.footing.base.Raw
+	}
 	j.Keeps &= j.footing.kept // from now on it answers for the edits that it has taken in
 	if err := j.saveWith(settled.put); err != nil {
-		j.Keeps = keeps
+		j.Keeps, j.Base = keeps, base
 		return err
 	}
 	for _, earlier := range j.jobsOf(j.record.Author) {

@@ -45,7 +45,7 @@ type task struct {
 	Above uint64 `cbor:"15,keyasint,omitzero"`
 	// Homes are those of the terms of a tombstone's post, if that was cancelled here and its text is gone.
 	Homes []ring.Position `cbor:"16,keyasint,omitzero"`
-	// Base is the newest version that may have shown when an edit was made.
+	// Base is the newest version that may have shown when an edit was made or, once it is sent, when it went out.
 	Base []byte `cbor:"17,keyasint,omitzero"`
 	// PostAccepted and PostDoubt are those of an Unfinished post, for when its delete is cancelled.
 	PostAccepted int64         `cbor:"19,keyasint,omitzero"`
