@@ -32,7 +32,8 @@ func (j *job) withConcurrent(r report) report {
 		return r
 	}
 	if j.footing.base == nil { // it was sent before a restart
-		j.footing = footing{base: j.subject}
+		base, _ := posting.Parse(j.Base) // nil if there was none
+		j.footing = footing{base: Newest(base), kept: j.FromBase}
 	}
 	others := slices.DeleteFunc(slices.Clone(r.met), func(other *posting.Record) bool { return !rivals(j.subject, other) })
 	if newest := Newest(others...); j.Sent && newest.Supersedes(j.subject) && j.passedOver(newest) != 0 {

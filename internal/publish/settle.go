@@ -39,7 +39,7 @@ func (j *job) saveSent() error {
 	settled := j.settles(pending)
 	keeps, base := j.Keeps, j.Base
 	if j.Rank != 0 {
-		j.Base = j.footing.base.Raw
+		j.Base, j.FromBase = j.footing.base.Raw, j.footing.kept
 	}
 	j.Keeps &= j.footing.kept // from now on it answers for the edits that it has taken in
 	if err := j.saveWith(settled.put); err != nil {

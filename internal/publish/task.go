@@ -63,6 +63,8 @@ type task struct {
 	Rank uint64 `cbor:"30,keyasint,omitzero"`
 	// Recalled says that a tombstone may be among its author's recalls, from which nothing takes it back.
 	Recalled bool `cbor:"31,keyasint,omitzero"`
+	// FromBase are the fields that a sent edit has from Base.
+	FromBase Fields `cbor:"38,keyasint,omitzero"`
 }
 
 func (t *task) isDuty() bool { return t.Pause > 0 }

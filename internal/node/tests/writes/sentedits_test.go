@@ -56,3 +56,19 @@ func TestASentEditDoesNotUndoALaterOneThatTookItBack(t *testing.T) {
 		w.ExpectHeld(phone, api.ByProfile)
 	})
 }
+
+func TestASentEditKeepsAnEarlierSavedOneThroughARestart(t *testing.T) {
+	withSentEdit(t, false, func(w *World, phone, laptop *Peer, key string, send func()) {
+		Must(laptop.Profile(w.Ctx, key))
+		Offline(laptop, true)
+		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{DisplayName: new("Grey")}))
+		send()
+		Offline(laptop, false)
+		time.Sleep(time.Minute)
+		w.ExpectProfile(key, "heron/Grey/old/")
+		w.RestartOffline(phone, 0)
+		Offline(phone, false)
+		time.Sleep(time.Minute)
+		w.ExpectProfile(key, "heron/Grey/wades/")
+	})
+}
