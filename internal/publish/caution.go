@@ -26,19 +26,17 @@ type caution struct {
 	Follows   uint64 `cbor:"7,keyasint,omitzero"`
 	// Settled are the fields in which a profile has no more say, since a later one of this device has gone out.
 	Settled Fields `cbor:"12,keyasint,omitzero"`
-	// Outdone says the same of a profile that had been sent by then, and must still be seen through.
+	// Outdone says that it had been sent by then, and so must still be seen through.
 	Outdone bool `cbor:"17,keyasint,omitzero"`
 }
 
 // settled takes in a later profile of this device.
 func (c caution) settled(fields Fields, sent bool) caution {
-	if c.Outdone = c.Outdone || sent; !sent {
-		c.Settled |= fields
-	}
+	c.Settled, c.Outdone = c.Settled|fields, sent
 	return c
 }
 
-func (c caution) isReplaced() bool { return c.Settled == allFields }
+func (c caution) isReplaced() bool { return c.Settled == allFields && !c.Outdone }
 
 // hold is empty for a write that may go on.
 func (c caution) hold() api.Hold {

@@ -28,7 +28,7 @@ func (f footing) lost(own, other *posting.Record) Fields {
 
 // withConcurrent takes in the versions that a step has met. The attempt ends if there is another record to send.
 func (j *job) withConcurrent(r report) report {
-	if j.Rank == 0 || j.caution.Load().Outdone {
+	if j.Rank == 0 {
 		return r
 	}
 	if j.footing.base == nil { // it was sent before a restart
@@ -38,6 +38,9 @@ func (j *job) withConcurrent(r report) report {
 	others := slices.DeleteFunc(slices.Clone(r.met), func(other *posting.Record) bool { return !rivals(j.subject, other) })
 	if newest := Newest(others...); j.Sent && newest.Supersedes(j.subject) && j.passedOver(newest) != 0 {
 		return report{err: j.holdSent(newest)}
+	}
+	if j.caution.Load().Outdone { // a third version could displace the device's later one
+		return r
 	}
 	for _, other := range others {
 		switch lost := j.footing.lost(j.subject, other); {

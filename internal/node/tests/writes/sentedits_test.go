@@ -72,3 +72,26 @@ func TestASentEditKeepsAnEarlierSavedOneThroughARestart(t *testing.T) {
 		w.ExpectProfile(key, "heron/Grey/wades/")
 	})
 }
+
+func TestASentEditIsHeldThoughItsDeviceHasSetOtherFieldsSince(t *testing.T) {
+	withSentEdit(t, false, func(w *World, phone, laptop *Peer, key string, send func()) {
+		send()
+		time.Sleep(10 * time.Second)
+		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{DisplayName: new("Grey")}))
+		Offline(phone, false)
+		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Username: new("stork")}))
+		Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID))
+		w.ExpectProfile(key, "stork/Grey/wades/")
+	})
+}
+
+func TestASentEditEndsIfItsDeviceHasSetItsFieldsSince(t *testing.T) {
+	withSentEdit(t, false, func(w *World, phone, _ *Peer, key string, send func()) {
+		send()
+		time.Sleep(10 * time.Second)
+		Offline(phone, false)
+		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("old")}))
+		w.ExpectProfile(key, "heron//old/")
+		w.ExpectListed(phone)
+	})
+}
