@@ -55,9 +55,12 @@ func (c *Client) sendSigned(r *http.Request, body []byte) (*http.Response, error
 		return nil, err
 	}
 	response, err := c.sendAs(signedScheme+" "+signature(c.Token(), nonce, r, body), r)
-	if err == nil && nonce == "" && response.StatusCode == http.StatusUnauthorized { // an earlier release
-		response.Body.Close()
+	if err != nil || response.StatusCode != http.StatusUnauthorized {
+		return response, err
+	}
+	if response.Body.Close(); nonce == "" { // an earlier release
 		return nil, errNoProof
 	}
-	return response, err
+	// The token is proven, so this is the link's failure. After a lost reply, net/http repeats a GET with its used nonce.
+	return nil, ErrUnauthorized
 }

@@ -121,6 +121,9 @@ func TestWhatForwardsARequestCannotChangeOrRepeatIt(t *testing.T) {
 		if name == "nothing" && err != nil || name != "nothing" && !errors.Is(err, ErrUnauthorized) {
 			t.Errorf("%s: %v", name, err)
 		}
+		if name == "repeat" && !errors.Is(err, ErrUnreachable) {
+			t.Errorf("a request that was repeated on its way is not worth another try: %v", err)
+		}
 		between.Close()
 	}
 }
