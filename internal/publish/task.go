@@ -45,7 +45,7 @@ type task struct {
 	Above uint64 `cbor:"15,keyasint,omitzero"`
 	// Homes are those of the terms of a tombstone's post, if that was cancelled here and its text is gone.
 	Homes []ring.Position `cbor:"16,keyasint,omitzero"`
-	// Base is the newest version that may have shown when an edit was made.
+	// Base is the newest version that may have shown when an edit was made or, once it is sent, when it went out.
 	Base []byte `cbor:"17,keyasint,omitzero"`
 	// PostAccepted and PostDoubt are those of an Unfinished post, for when its delete is cancelled.
 	PostAccepted int64         `cbor:"19,keyasint,omitzero"`
@@ -63,6 +63,8 @@ type task struct {
 	Rank uint64 `cbor:"30,keyasint,omitzero"`
 	// Recalled says that a tombstone may be among its author's recalls, from which nothing takes it back.
 	Recalled bool `cbor:"31,keyasint,omitzero"`
+	// FromBase are the fields that a sent edit has from Base.
+	FromBase Fields `cbor:"38,keyasint,omitzero"`
 }
 
 func (t *task) isDuty() bool { return t.Pause > 0 }
