@@ -301,3 +301,123 @@ func TestAnUnmuteWhoseWritesWereCancelledIsPublishedAgain(t *testing.T) {
 		}
 	})
 }
+
+// crossPublishing has a slow phone add a sixth key to the laptop's list, and the laptop act at each stage of that.
+func crossPublishing(t *testing.T, act func(*World, *Peer) error, isRight func(listed []string, phoneErr error) bool) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		phone.Host.SetLink(simnet.Link{Delay: 150 * time.Millisecond})
+		Must(0, phone.SetMuted(w.Ctx, pest(5), true))
+		for delay := time.Duration(0); delay < 3*time.Second; delay += 150 * time.Millisecond {
+			Must(laptop.PublishMutes(w.Ctx, "", false))
+			mutePests(w, laptop, 5)
+			Must(laptop.PublishMutes(w.Ctx, "", true))
+			time.Sleep(Due)
+			published := make(chan error)
+			go func() {
+				_, err := phone.PublishMutes(w.Ctx, "", true)
+				published <- err
+			}()
+			time.Sleep(delay)
+			laptopErr, phoneErr := act(w, laptop), <-published
+			for _, err := range []error{laptopErr, phoneErr} {
+				if err != nil && !errors.Is(err, api.ErrConflict) {
+					t.Fatal(err)
+				}
+			}
+			got := slices.Compact(slices.Sorted(slices.Values(publicMutes(w, phone))))
+			if !isRight(got, phoneErr) {
+				t.Errorf("%v apart, %d keys are public. Laptop: %v. Phone: %v", delay, len(got), laptopErr, phoneErr)
+			}
+		}
+	})
+}
+
+// hasPestsFrom wants the laptop's keys from first on, and the phone's too unless its publishing failed.
+func hasPestsFrom(first int) func([]string, error) bool {
+	all := []string{pest(0), pest(1), pest(2), pest(3), pest(4), pest(5)}
+	return func(listed []string, phoneErr error) bool {
+		return slices.Equal(listed, all[first:]) || phoneErr != nil && slices.Equal(listed, all[first:5])
+	}
+}
+
+func TestAPublishingThatCrossesAWithdrawalListsNoKeyAgain(t *testing.T) {
+	crossPublishing(t, func(w *World, laptop *Peer) error {
+		_, err := laptop.PublishMutes(w.Ctx, "", false)
+		return err
+	}, func(listed []string, _ error) bool { return len(listed) == 0 || listed[0] == pest(5) })
+}
+
+func TestAPublishingThatCrossesAnUnmuteListsNoKeyAgain(t *testing.T) {
+	crossPublishing(t, func(w *World, laptop *Peer) error {
+		Must(0, laptop.SetMuted(w.Ctx, pest(0), false))
+		_, err := laptop.PublishMutes(w.Ctx, "", true)
+		return err
+	}, hasPestsFrom(1))
+}
+
+func TestPublishingsThatCrossKeepTheList(t *testing.T) {
+	crossPublishing(t, func(w *World, laptop *Peer) error {
+		_, err := laptop.PublishMutes(w.Ctx, "", true)
+		return err
+	}, hasPestsFrom(0))
+}
+
+func TestUnmutesThatCrossLeaveTheOtherKeys(t *testing.T) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		devices := []*Peer{phone, w.LaptopOf(phone)}
+		for delay := time.Duration(0); delay < 2*time.Second; delay += 200 * time.Millisecond {
+			Must(phone.PublishMutes(w.Ctx, "", false))
+			var payload []byte
+			for i := range 5 {
+				key := Must(posting.ParseKey(pest(i)))
+				payload = append(payload, key[:]...)
+			}
+			w.Save(phone, api.Draft{Labels: []string{api.MuteListLabel}, Payload: payload})
+			time.Sleep(Due)
+			ends := []chan error{make(chan error), make(chan error)}
+			for i, device := range devices {
+				device.Host.SetLink(simnet.Link{Delay: 100 * time.Millisecond})
+				Must(0, device.SetMuted(w.Ctx, pest(i), false))
+				go func() {
+					_, err := device.PublishMutes(w.Ctx, "", true)
+					ends[i] <- err
+				}()
+				time.Sleep(delay)
+			}
+			errs := []error{<-ends[0], <-ends[1]}
+			got := publicMutes(w, phone)
+			for i := range 5 {
+				if listed := slices.Contains(got, pest(i)); i >= 2 && !listed || i < 2 && listed && errs[i] == nil {
+					t.Errorf("%v apart, key %d is listed: %v. The publishings: %v", delay, i, listed, errs)
+				}
+			}
+		}
+	})
+}
+
+func TestRepeatsPublishManyUnmutesWithinTheRate(t *testing.T) {
+	InWorld(t, 6, 2, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		publish := func() {
+			for range 8 {
+				NextPeriod()
+				if _, err := phone.PublishMutes(w.Ctx, "", true); err == nil {
+					return
+				}
+			}
+			t.Fatal("the repeats come to no end")
+		}
+		mutePests(w, phone, 80)
+		publish()
+		for part := range slices.Chunk(publicMutes(w, phone), 16) {
+			Must(0, phone.SetMuted(w.Ctx, part[0], false))
+		}
+		publish()
+		if got := publicMutes(w, phone); len(got) != 75 {
+			t.Errorf("%d keys are public, want 75", len(got))
+		}
+	})
+}
