@@ -30,5 +30,10 @@ On later code, one run of each of seeds 1 to 5:
 
 So this scenario still misses its targets for flags and waits.
 
+**A write overslept.** `TestAThinMemberThatCannotLeaveSavesItsOwnPosts` later failed on 4 seeds of 16. In the three that were traced, the member sent no write for 50 to 70 s, though it had the budget.
+The write at the head of the line is told when to ask again for upload, and all others wait behind it. That time was reckoned at the rates of the moment.
+While the link is measured and upkeep is short, posting gets about 100 bytes a second, and the heavier upkeep had made that worse. In a unit test, a debt of under 4 s gave a wait of 92 s.
+Now that write asks again within 100 ms, as waiting calls already did. It costs one timer ten times a second while writes wait. The test then passed 32 seeds of 32. The table above is from before this change.
+
 **Tests.** `TestAMemberStopsFloodingItsThinLinkWithinTenSeconds` and `TestAThinMemberThatCannotLeaveSavesItsOwnPosts`, which were tests of known bugs. `TestAnswersStopFloodingAThinLinkUntilItWidens` passed 200 seeds of 200 with the first part.
-`TestABusyThinLinkKeepsNoUpkeepWaiting` and `TestALinkThatIsOnlyBelowAGenerousSettingKeepsTheUsualWeights` cover the weights.
+`TestABusyThinLinkKeepsNoUpkeepWaiting` and `TestALinkThatIsOnlyBelowAGenerousSettingKeepsTheUsualWeights` cover the weights. `TestAWriteWaitsNoLongerThanTheShortageThatHeldItUp` covers the wait.

@@ -37,3 +37,18 @@ func TestALinkThatIsOnlyBelowAGenerousSettingKeepsTheUsualWeights(t *testing.T) 
 		}
 	}
 }
+
+// While a thin link is measured and upkeep is short, posting gets next to nothing. That is soon over.
+func TestAWriteWaitsNoLongerThanTheShortageThatHeldItUp(t *testing.T) {
+	s := New[int](DefaultBitsPerSecond)
+	s.credit.resize(leastRate)
+	s.Call(0, Upkeep, 5000, 0)
+	s.Call(0, Posting, 10_000, 0)
+	var now time.Duration
+	for wait := s.Begin(now, Posting, 1000); wait > 0; wait = s.Begin(now, Posting, 1000) {
+		now += wait
+	}
+	if paid := 15_000 * time.Second / leastRate; now == 0 || now > paid {
+		t.Errorf("it begins after %v, and all before it is paid for in %v", now, paid)
+	}
+}
