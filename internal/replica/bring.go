@@ -34,6 +34,9 @@ type outcome struct {
 	held, spare spans
 	// pending is where too few have answered yet.
 	pending spans
+	// shared is the part of that where no quorum serves, this peer is a replica, and none that serves lacks anything.
+	// No visit can do more there, so the set's own count of copies decides whether this peer is needed.
+	shared spans
 }
 
 // visited is the outcome for the span of one set.
@@ -50,7 +53,8 @@ func (r *Replica) newTour() *tour {
 func (t *tour) pass(todo spans) (all outcome) {
 	for len(todo) > 0 && t.ctx.Err() == nil {
 		o := t.next(todo[0])
-		all = outcome{all.held.plus(o.held...), all.spare.plus(o.spare...), all.pending.plus(o.pending...)}
+		all.held, all.spare = all.held.plus(o.held...), all.spare.plus(o.spare...)
+		all.pending, all.shared = all.pending.plus(o.pending...), all.shared.plus(o.shared...)
 		todo = todo.minus(o.span)
 	}
 	all.pending = all.pending.plus(todo...)
@@ -69,14 +73,14 @@ func (t *tour) next(s span) visited {
 		s.Hi = first - 1
 		return visited{s, outcome{held: spans{s}}}
 	}
-	at := stop{at: s.Lo}
+	at, isReplica := stop{at: s.Lo}, false
 	if view := t.Overlay.View(); view.Covers(s.Lo) {
 		set := setAt(view, s.Lo)
-		at.set, s = set.Name(), t.upToMember(s, set)
+		at.set, s, isReplica = set.Name(), t.upToMember(s, set), set.Replicas().Has(t.self)
 	}
 	v, ended := t.ended[at]
 	if !ended {
-		if v = t.visit(s); len(v.pending) == 0 {
+		if v = t.visit(s, isReplica); len(v.pending) == 0 {
 			t.ended[at] = v
 		}
 	}
@@ -103,13 +107,17 @@ func (r *Replica) beginBring(request wire.Bring) *quorum.Round[wire.Brought] {
 }
 
 // visit asks the replicas at the beginning of a span. Their answer stops where their set does.
-func (t *tour) visit(s span) visited {
+func (t *tour) visit(s span, isReplica bool) visited {
 	round := t.beginBring(wire.Bring{Span: s, Visit: t.number, Restoring: t.visits.wentOnAlone.Load()})
 	defer round.Close()
 	v := visited{s, outcome{pending: spans{s}}}
+	if isReplica {
+		v.shared = spans{s}
+	}
 	for round.Next() {
 		group := quorum.Agreeing(round.Answers(), func(a broughtAnswer) bool { return len(a.Body.Lacking) <= wire.MaxLacking })
 		if len(group) < ring.Quorum {
+			v.shared = heldByAll(v.shared, round.Answers())
 			continue
 		}
 		if v = judgeVisit(t.upToMember(s, group[0].Set), group); len(group) == len(group[0].Set) || slices.Equal(v.spare, spans{v.span}) {
@@ -117,6 +125,16 @@ func (t *tour) visit(s span) visited {
 		}
 	}
 	return v
+}
+
+func heldByAll(of spans, answers []broughtAnswer) spans {
+	for _, a := range answers {
+		if !a.Body.Done || len(a.Body.Lacking) > wire.MaxLacking {
+			return nil
+		}
+		of = of.minus(spans{}.plus(a.Body.Lacking...)...)
+	}
+	return of
 }
 
 func judgeVisit(s span, answers []broughtAnswer) visited {

@@ -120,7 +120,7 @@ func (r *Replica) restoreAll(began time.Duration) bool {
 			}
 		}
 		unplaced := all.minus(shown.held...).plus(spansOfShards(lost)...)
-		r.visits.unplaced.Store(&unplaced)
+		r.visits.unplaced.Store(new(unplaced.minus(shown.shared...)))
 		if r.tellHomes(homes, true); merged && !begun {
 			begun = true
 			restoring.Go(func() {
@@ -172,7 +172,7 @@ func (r *Replica) bringAll(began time.Duration, restored bool) bool {
 			if merged && len(shown.pending) == 0 {
 				t = r.newTour() // others may yet bear out what was refused
 			}
-			r.visits.unplaced.Store(new(unrestored.minus(shown.held...).plus(underWay...)))
+			r.visits.unplaced.Store(new(unrestored.minus(shown.held...).plus(underWay...).minus(shown.shared...)))
 			last = merged && len(underWay) == 0 && (len(todo) == 0 || r.Clock.Running()-began > standing.LostAfter)
 			return last
 		})

@@ -61,7 +61,7 @@ type visits struct {
 	sideChanged async.Signal
 	// wentOnAlone says that it comes from a side that had started over, and has yet to restore what that saved.
 	wentOnAlone atomic.Bool
-	// unplaced is where it has returned with entries that no quorum is known to hold.
+	// unplaced is where it has returned with entries that no quorum is known to hold, but for outcome.shared.
 	unplaced atomic.Pointer[spans]
 	awaited  awaited
 

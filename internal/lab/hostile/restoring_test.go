@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"slices"
@@ -236,4 +237,28 @@ func TestKnownBugWhatAMemberRestoresAfterADayAwayIsLackingWithNoFlag(t *testing.
 			return nil
 		})
 	})
+}
+
+// No visit finds a quorum among two, but the one that stays has everything.
+func TestAReturnerStopsOnceItsOnlyFellowHasAll(t *testing.T) {
+	for name, note := range map[string]byte{"from a day away": 1, "from its own side": 2} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, func(w *world) {
+				returner := w.members[1]
+				w.noteReturn(returner, note)
+				w.start()
+				w.publish(1)
+				w.check(w.members[0].Shutdown(w.ctx))
+				time.Sleep(3 * due)
+				ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
+				defer cancel()
+				if err := returner.Shutdown(ctx); err != nil || ctx.Err() != nil {
+					w.Errorf("it did not stop by itself within a minute: %v", err)
+				}
+				if len(w.entries(w.members[2], wordShard())) != 1 {
+					w.Error("the member that stays lacks the post")
+				}
+			})
+		})
+	}
 }
