@@ -307,6 +307,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-copies-and-losses-look-alike](bug-copies-and-losses-look-alike.md)
 - [bug-corrected-clock-revives-profile](bug-corrected-clock-revives-profile.md)
 - [bug-crossing-edits-lose-one](bug-crossing-edits-lose-one.md)
+- [bug-crossing-publishing-relists-keys](bug-crossing-publishing-relists-keys.md)
 - [bug-cut-ends-a-wait-with-last-copies](bug-cut-ends-a-wait-with-last-copies.md)
 - [bug-cutoff-overtakes-spared-post](bug-cutoff-overtakes-spared-post.md)
 - [bug-dead-streams-lock-out-caller](bug-dead-streams-lock-out-caller.md)
@@ -331,6 +332,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-fold-panics-among-many-hot-words](bug-fold-panics-among-many-hot-words.md)
 - [bug-follows-lose-results](bug-follows-lose-results.md)
 - [bug-fourth-contact-flags-hot-tags](bug-fourth-contact-flags-hot-tags.md)
+- [bug-fourth-page-slows-long-lists](bug-fourth-page-slows-long-lists.md)
 - [bug-full-members-flag-searches](bug-full-members-flag-searches.md)
 - [bug-full-peer-never-stops](bug-full-peer-never-stops.md)
 - [bug-full-replica-stops-deletes](bug-full-replica-stops-deletes.md)
@@ -360,6 +362,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-lan-device-fills-memory](bug-lan-device-fills-memory.md)
 - [bug-lane-remembers-lost-handover](bug-lane-remembers-lost-handover.md)
 - [bug-late-replies-backdate-posts](bug-late-replies-backdate-posts.md)
+- [bug-late-reply-takes-the-focus](bug-late-reply-takes-the-focus.md)
 - [bug-late-terms-leave-with-their-holders](bug-late-terms-leave-with-their-holders.md)
 - [bug-late-terms-unflagged](bug-late-terms-unflagged.md)
 - [bug-live-hot-misses-late-post](bug-live-hot-misses-late-post.md)
@@ -371,6 +374,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-long-s-passes-for-as](bug-long-s-passes-for-as.md)
 - [bug-lookup-of-holders-deafens-a-read](bug-lookup-of-holders-deafens-a-read.md)
 - [bug-lost-post-flagged-for-a-day](bug-lost-post-flagged-for-a-day.md)
+- [bug-lost-reply-says-wrong-token](bug-lost-reply-says-wrong-token.md)
 - [bug-made-up-member-draws-pages](bug-made-up-member-draws-pages.md)
 - [bug-made-up-vote-evicts-honest-members](bug-made-up-vote-evicts-honest-members.md)
 - [bug-mapped-homes-never-restart](bug-mapped-homes-never-restart.md)
@@ -386,6 +390,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-natpmp-lifetime-ignored](bug-natpmp-lifetime-ignored.md)
 - [bug-new-standbys-flag-two-stalls](bug-new-standbys-flag-two-stalls.md)
 - [bug-newest-deletes-other-services-post](bug-newest-deletes-other-services-post.md)
+- [bug-next-edit-drops-sent-edit](bug-next-edit-drops-sent-edit.md)
 - [bug-nginx-example-hides-the-host](bug-nginx-example-hides-the-host.md)
 - [bug-null-as-purges-default](bug-null-as-purges-default.md)
 - [bug-old-unmute-delists-key](bug-old-unmute-delists-key.md)
@@ -434,6 +439,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-replay-after-quick-restart](bug-replay-after-quick-restart.md)
 - [bug-reply-to-first-id-unfound](bug-reply-to-first-id-unfound.md)
 - [bug-reply-waits-for-held-post](bug-reply-waits-for-held-post.md)
+- [bug-restarted-edit-wipes-saved-edit](bug-restarted-edit-wipes-saved-edit.md)
 - [bug-restarted-peers-join-before-copying](bug-restarted-peers-join-before-copying.md)
 - [bug-restore-in-place-unnoticed](bug-restore-in-place-unnoticed.md)
 - [bug-restore-leaves-cards](bug-restore-leaves-cards.md)
@@ -450,6 +456,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-retired-pair-saved-with-newcomers](bug-retired-pair-saved-with-newcomers.md)
 - [bug-retired-voters-leave-no-set](bug-retired-voters-leave-no-set.md)
 - [bug-retired-witnesses-of-a-crowd](bug-retired-witnesses-of-a-crowd.md)
+- [bug-returner-among-two-never-stops](bug-returner-among-two-never-stops.md)
 - [bug-router-restarts-cut-network-off](bug-router-restarts-cut-network-off.md)
 - [bug-saved-version-goes-back](bug-saved-version-goes-back.md)
 - [bug-shared-authors-counted-again](bug-shared-authors-counted-again.md)
@@ -483,6 +490,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-upnp-gives-up-on-lawful-routers](bug-upnp-gives-up-on-lawful-routers.md)
 - [bug-upnp-renews-old-lan-address](bug-upnp-renews-old-lan-address.md)
 - [bug-withdrawn-mutes-stay-public](bug-withdrawn-mutes-stay-public.md)
+- [bug-woken-edit-undoes-later-saved-edit](bug-woken-edit-undoes-later-saved-edit.md)
 - [bug-write-waits-out-a-freeze](bug-write-waits-out-a-freeze.md)
 - [bug-writes-are-done-and-then-refused](bug-writes-are-done-and-then-refused.md)
 - [bug-young-twenty-cut-off](bug-young-twenty-cut-off.md)
