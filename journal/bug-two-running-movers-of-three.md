@@ -7,4 +7,4 @@ In public networks of five in which three changed their subnets, 3 of 4 runs stu
 
 **Cause,** by reading. A new address takes two witnesses, and each mover reaches only one peer.
 
-The tester's script showed it on real processes.
+The finder's script showed it on real processes.
