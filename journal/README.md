@@ -337,6 +337,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-full-peer-never-stops](bug-full-peer-never-stops.md)
 - [bug-full-replica-stops-deletes](bug-full-replica-stops-deletes.md)
 - [bug-full-then-frozen-disk-hangs-status](bug-full-then-frozen-disk-hangs-status.md)
+- [bug-gate-admits-nothing-after-many-faults](bug-gate-admits-nothing-after-many-faults.md)
 - [bug-gateway-answers-writes-late](bug-gateway-answers-writes-late.md)
 - [bug-gateway-caller-starves-searches](bug-gateway-caller-starves-searches.md)
 - [bug-gateway-caller-starves-writes](bug-gateway-caller-starves-writes.md)

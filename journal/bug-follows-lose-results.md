@@ -16,3 +16,5 @@
 **Cost.** Under a lasting flag, a page can be short or empty although the next has results. Its cursor then differs from the one before. While an onward read takes all of the time and finds nothing, the range above waits too.
 
 **Test.** `TestAWalkGetsOnThoughOneReadTakesAllOfTheUploadAndTheTime`.
+
+**Partly back.** At 9ff3e7ed the same script gives 20, 20, 20, 20, 19 and 5 posts, and failed in 3 runs of 3. At 34c69222 it gave six full pages in 2 of 2. The likely cause, not traced, is [the further contact](bug-three-liars-give-a-whole-answer.md) that each of the 300 lookups asks.
