@@ -438,6 +438,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-repeat-misses-redated-post](bug-repeat-misses-redated-post.md)
 - [bug-replacing-machines-loses-large-range](bug-replacing-machines-loses-large-range.md)
 - [bug-replay-after-quick-restart](bug-replay-after-quick-restart.md)
+- [bug-replays-depend-on-the-checkout](bug-replays-depend-on-the-checkout.md)
 - [bug-reply-to-first-id-unfound](bug-reply-to-first-id-unfound.md)
 - [bug-reply-waits-for-held-post](bug-reply-waits-for-held-post.md)
 - [bug-restarted-edit-wipes-saved-edit](bug-restarted-edit-wipes-saved-edit.md)
