@@ -48,9 +48,10 @@ type finding struct {
 	progressed, finished, doubtful bool
 	// deleted are the IDs of the tombstones that were met.
 	deleted []posting.ID
-	// relayed says that the query has relays, and so a crowd of readers.
-	relayed bool
-	shards  []api.ShardAnswer
+	// relayed says that the query has relays, and so a crowd of readers. relayCount is about how many, if known.
+	relayed    bool
+	relayCount int
+	shards     []api.ShardAnswer
 }
 
 func (f finding) sure() bool  { return f.progressed && !f.doubtful }
@@ -63,6 +64,7 @@ func (f finding) partial() bool {
 // findingOf is what a scan found for a quest. Its own bounds may have been narrower.
 func findingOf(p *pool, c coverage, q quest) finding {
 	f := finding{floor: q.low, progressed: c.progressed, finished: c.finished, doubtful: c.doubtful, relayed: c.relayed}
+	f.relayCount = c.relayCount
 	if c.progressed && c.floor != p.low {
 		f.floor = c.floor
 	}
@@ -122,6 +124,7 @@ func unite(parts []finding, q quest) finding {
 	for _, f := range parts {
 		all.floor, all.progressed, stalled = higher(all.floor, f.floor), all.progressed || f.progressed, stalled || !f.progressed
 		all.doubtful, all.relayed = all.doubtful || f.doubtful, all.relayed || f.relayed
+		all.relayCount = max(all.relayCount, f.relayCount)
 		all.deleted, all.shards = append(all.deleted, f.deleted...), append(all.shards, f.shards...)
 	}
 	if stalled {

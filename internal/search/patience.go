@@ -26,7 +26,8 @@ func (s stride) grace() time.Duration {
 // after returns the stride that follows a read, on a link whose round trips earn linkGrace.
 func (s stride) after(f finding, took, linkGrace time.Duration) stride {
 	size := s.size()
-	answered := slices.ContainsFunc(f.shards, func(a api.ShardAnswer) bool { return len(a.Responders) > 0 })
+	answered := f.relayed || // contacts have named relays
+		slices.ContainsFunc(f.shards, func(a api.ShardAnswer) bool { return len(a.Responders) > 0 })
 	switch {
 	case f.sure() && took < (Deadline+linkGrace)/2:
 		size = min(2*size, api.MaxLimit)

@@ -256,8 +256,8 @@ func (s *peopleSearch) confirm(ctx context.Context, remembered []*posting.Record
 		current := make(chan *posting.Record, 1)
 		s.current[p.ID] = current
 		s.reads.Go(func() {
-			if found, covered := s.find(ctx, shard.Author(p.Author, shard.People), p.ID); found != nil && covered.whole() {
-				current <- s.newestSeen(found)
+			if found := s.currentProfile(ctx, p.Author); found != nil {
+				current <- found
 			}
 			close(current)
 		})

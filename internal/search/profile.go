@@ -23,6 +23,7 @@ func (r *Reader) Profile(ctx context.Context, key posting.Key) (answer api.Answe
 	}
 	shown, all := []*posting.Record{}, true
 	if found != nil {
+		r.unlisted.Add(key, struct{}{}) // it may be a rename of a version that this peer never saw
 		shown, all = r.show(start, []*posting.Record{found})
 	}
 	shown = slices.DeleteFunc(shown, (*posting.Record).IsRemoval)

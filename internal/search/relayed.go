@@ -27,6 +27,8 @@ type counsel struct {
 	cold, shields int
 	// warm counts those that advise some, and denials those of the cold that name the replicas.
 	warm, denials int
+	// reach is the least that any gives for the relays.
+	reach wire.Reach
 }
 
 func (c *counsel) note(route overlay.Route, first bool, within func(wire.Reach) []peerid.Peer) {
@@ -40,6 +42,9 @@ func (c *counsel) note(route overlay.Route, first bool, within func(wire.Reach) 
 	c.warm += voices
 	c.shields += btoi(advice.Shielded)
 	c.spare = slices.Concat(advice.Relays[:min(len(advice.Relays), hot.RelaysAdvised)], c.spare)
+	if advice.Reach > 0 && (c.reach == 0 || advice.Reach < c.reach) {
+		c.reach = advice.Reach
+	}
 	if advice.Reach > 0 && !c.drawn {
 		c.spare, c.drawn = append(c.spare, within(advice.Reach)...), true
 	}

@@ -73,7 +73,7 @@ func (w *watch) notePass(began time.Time, high, floor posting.ID) {
 // endPass reports whether one has just been completed, and drops the reasons that it has met.
 func (w *watch) endPass() bool {
 	p, isShown := w.pass, func(id posting.ID) bool { return w.given[id] != nil }
-	if p == nil || p.floor.Compare(w.horizon) > 0 || w.hasTimeForStrays() && slices.ContainsFunc(p.strays, isShown) {
+	if p == nil || p.floor.Compare(w.horizon) > 0 || !w.sparesReplicas() && slices.ContainsFunc(p.strays, isShown) {
 		return false
 	}
 	w.pass, w.passedAt = nil, p.began

@@ -49,6 +49,7 @@ func (r *Reader) seenAmong(orders []uint64) (seen []*posting.Record) {
 
 func (r *Reader) newestSeen(p *posting.Record) *posting.Record {
 	if seen := r.Seen(p.Author); seen != nil && p.Kind == posting.Profile && seen.Supersedes(p) {
+		r.noteRename(p, seen)
 		return seen
 	}
 	return p
@@ -78,6 +79,9 @@ func (r *Reader) See(profiles []*posting.Record) (newest []*posting.Record, err 
 		}
 		err := compare(w)
 		for _, p := range unseen {
+			if older := seenIn(w, p.Author); older != nil {
+				r.noteRename(older, p)
+			}
 			if err == nil {
 				err = w.Put(store.Profiles, p.Author[:], p.Raw)
 			}

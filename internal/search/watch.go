@@ -33,6 +33,9 @@ const (
 	mostWatched, keptWatched = 1000, 750
 	// faltersAfter failures in a row are reported. One costs nothing but a turn.
 	faltersAfter = 2
+	// A query has at least fewestRelays, and two for every three followers. So if each of those lets strayPausePerRelay
+	// pass for each, the replicas get under two looks at strays a second from a crowd of any size.
+	fewestRelays, strayPausePerRelay = 12, time.Second
 )
 
 // watch decides what a live search reads and says. It reads the time only through now, and reaches the network only through find.
@@ -40,6 +43,8 @@ type watch struct {
 	now    func() time.Time
 	find   func(quest) finding
 	postOf func(*posting.Record) api.Post
+	// stalls, if set, says in the middle of a turn that the stream falters.
+	stalls func()
 
 	// given has the posts that were given, from horizon upwards and any strays, and nil for those that were then deleted.
 	given map[posting.ID]*posting.Record
@@ -48,8 +53,10 @@ type watch struct {
 	// began is when the stream did, and opened says that it has had a sure head.
 	began  posting.ID
 	opened bool
-	// crowded says that the query has relays. It then reads only what those hold, or its followers would swamp the replicas.
-	crowded bool
+	// crowded says that the query has relays. It then looks after only what those hold, or its followers would swamp
+	// the replicas.
+	crowded    bool
+	relayCount int
 	// sampling says that a catch-up fell short, and that the head has been all new ever since.
 	sampling bool
 	// slow says that turns are far apart, so that the head is a long page, which spares most catch-ups.
@@ -65,6 +72,8 @@ type watch struct {
 	sweepAt, straysAt                  posting.ID
 	nextCatchUp, nextSweep, nextStrays time.Time
 	headFailures, sweepFailures        int
+	// behindSince is when the first turn began that has not read its head and catch-up yet, if there is one.
+	behindSince time.Time
 	// faltering says that failures have been reported, and told is the horizon that was, if any.
 	faltering bool
 	told      *posting.ID
@@ -110,7 +119,13 @@ func (w *watch) turn() (t turn) {
 	if len(w.tipped) > 0 {
 		return w.readTipped(now)
 	}
+	if w.behindSince.IsZero() {
+		w.behindSince = now
+	}
 	reached, ok := w.readHead(now)
+	if ok {
+		w.behindSince = time.Time{}
+	}
 	w.headReads = int(w.reads.Swap(0))
 	period := time.Duration(w.headReads) * turnPerRead
 	w.slow = period > lookBackEvery
@@ -128,13 +143,18 @@ func (w *watch) turn() (t turn) {
 
 	t.events = w.takeEvents()
 	switch {
-	case !w.opened || max(w.headFailures, w.sweepFailures) >= faltersAfter:
+	case !w.opened || max(w.headFailures, w.sweepFailures) >= faltersAfter || w.isOverdue():
 		t.falters, w.faltering, w.told = !w.faltering, true, nil
 	case ok && (w.told == nil || *w.told != w.horizon):
 		w.faltering, w.told = false, new(w.horizon)
 		t.events = append(t.events, api.Event{Kind: api.EventCurrent, Since: timeOf(w.horizon)})
 	}
 	return t
+}
+
+// isOverdue reports whether posts may have become due while its reads dragged on. Those of many shards always do.
+func (w *watch) isOverdue() bool {
+	return w.opened && !w.slow && !w.behindSince.IsZero() && w.now().Sub(w.behindSince) > settledAfter
 }
 
 func (w *watch) takeEvents() (events []api.Event) {
@@ -170,6 +190,7 @@ func (w *watch) readHead(now time.Time) (reached posting.ID, ok bool) {
 		return reached, false
 	}
 	reached, w.crowded, w.sampling = head.floor, head.relayed, w.sampling && overtaken
+	w.relayCount = head.relayCount
 	if reached.Compare(w.settled) > 0 && !w.sampling {
 		if !overtaken && now.Before(w.nextCatchUp) {
 			return reached, true
@@ -230,7 +251,7 @@ func (w *watch) lookBack(now time.Time, reached posting.ID) {
 	if !now.Before(w.nextSweep) {
 		w.sweep(now, reached)
 	}
-	if w.hasTimeForStrays() && !now.Before(w.nextStrays) {
+	if !now.Before(w.nextStrays) {
 		w.lookAtStrays(now)
 	}
 }
@@ -269,8 +290,18 @@ func (w *watch) sweep(now time.Time, reached posting.ID) {
 	}
 }
 
-// hasTimeForStrays is false while the replicas are to be spared.
-func (w *watch) hasTimeForStrays() bool { return !w.crowded && !w.sampling }
+func (w *watch) sparesReplicas() bool { return w.crowded || w.sampling }
+
+// strayPause is the time until the next look at strays. A crowd's looks keep to the beat of each stream's own
+// beginning, so that they do not come together.
+func (w *watch) strayPause(now time.Time) time.Duration {
+	if !w.sparesReplicas() {
+		return lookBackEvery
+	}
+	beat := time.Duration(max(w.relayCount, fewestRelays)) * strayPausePerRelay
+	offset := beat / 1000 * time.Duration(w.began.Order()%1000) // a flare's followers all begin within a minute
+	return beat - (now.Sub(w.began.Time()).Abs()+offset)%beat
+}
 
 func (w *watch) strays() (ids []posting.ID) {
 	for id, record := range w.given {
@@ -284,7 +315,7 @@ func (w *watch) strays() (ids []posting.ID) {
 // lookAtStrays reads the page that begins at the next stray, since any number of matches may lie between two of them.
 func (w *watch) lookAtStrays(now time.Time) {
 	strays := w.strays()
-	if len(strays) == 0 {
+	if w.nextStrays = now.Add(w.strayPause(now)); len(strays) == 0 {
 		return
 	}
 	slices.SortFunc(strays, posting.ID.Compare)
@@ -296,10 +327,14 @@ func (w *watch) lookAtStrays(now time.Time) {
 	if w.take(f); f.sure() {
 		w.straysAt = f.floor
 	}
-	w.nextStrays = now.Add(max(lookBackEvery, time.Duration(w.reads.Swap(0))*turnPerRead))
+	w.nextStrays = now.Add(max(w.strayPause(now), time.Duration(w.reads.Swap(0))*turnPerRead))
 }
 
 func (w *watch) read(q quest) finding {
+	if w.stalls != nil && !w.faltering && w.told != nil && w.isOverdue() {
+		w.faltering, w.told = true, nil
+		w.stalls()
+	}
 	if q.stride = &w.short; q.want > api.DefaultLimit {
 		q.stride = &w.long
 	}

@@ -1,7 +1,6 @@
 package search
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 )
@@ -276,7 +274,7 @@ func TestAStreamThatFellBehindReportsTheDeletesOfWhatItGave(t *testing.T) {
 	s.expect(10, "deleted 2")
 }
 
-func TestKnownBugAStreamWithRelaysMissesTheDeletesOfOlderPosts(t *testing.T) {
+func TestAStreamWithRelaysReportsTheDeletesOfOlderPosts(t *testing.T) {
 	s := newStage(t)
 	s.relayed = true
 	for range 30 {
@@ -284,18 +282,27 @@ func TestKnownBugAStreamWithRelaysMissesTheDeletesOfOlderPosts(t *testing.T) {
 		s.step()
 	}
 	s.tombstones = append(s.tombstones, s.numbered(2))
-	reportsIt := func() error {
-		for range 60 {
-			if slices.ContainsFunc(s.step().events, func(e api.Event) bool { return e.Kind == api.EventDeleted }) {
-				return nil
-			}
+	for range 60 {
+		if slices.ContainsFunc(s.step().events, func(e api.Event) bool { return e.Kind == api.EventDeleted }) {
+			return
 		}
-		return errors.New("a minute has passed without the delete")
 	}
-	knownbug.Always(t, reportsIt)
-	s.relayed = false
-	if err := reportsIt(); err != nil {
-		t.Errorf("after the relays have gone, %v", err)
+	t.Error("a minute has passed without the delete")
+}
+
+func TestAStreamWhoseReadsDragOnSaysSoBeforeTheyEnd(t *testing.T) {
+	s := newStage(t)
+	s.expect(1000, "current since ever")
+	s.post(300, 0, time.Second/100)
+	began, silentFor := s.now, time.Hour
+	s.stalls = func() { silentFor = s.now.Sub(began) }
+	s.long = stride{less: api.MaxLimit - 25}
+	s.find = func(q quest) finding {
+		s.now = s.now.Add(5 * time.Second)
+		return s.answer(q)
+	}
+	if s.expect(1, "1-300, current since ever"); silentFor > 15*time.Second {
+		t.Errorf("it was silent for a turn of %v", s.now.Sub(began))
 	}
 }
 

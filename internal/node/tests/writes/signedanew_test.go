@@ -144,3 +144,21 @@ func TestAnAppsDeleteIsNotCalledInvalidByAnUnconfirmedClock(t *testing.T) {
 		}
 	})
 }
+
+func TestALiveSearchFollowsAPostToItsNewID(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		w.RestartOffline(phone, 5*time.Second)
+		first := w.Pend(phone, api.Draft{Text: "ferry"}).ID
+		thread := w.Watch(phone, "reply:"+first)
+		time.Sleep(2 * time.Second)
+		Offline(phone, false)
+		w.Drain(phone)
+		id := Must(phone.Receipt(w.Ctx, first)).ID
+		if time.Sleep(time.Minute); id == first {
+			t.Fatal("the post was not signed anew")
+		}
+		reply := w.Save(w.Peers[0], api.Draft{Text: "late", Labels: []string{"reply:" + id}})
+		thread.Expect(t, "unavailable current", []api.Receipt{reply})
+	})
+}

@@ -1,0 +1,63 @@
+package search
+
+import (
+	"context"
+	"sync"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+// A peer that has seen a rename may never show the old name again, though the new name's shards may not have it yet.
+// So it keeps in mind whose newest version it has seen elsewhere, and adds them to the lists that lack them.
+
+// maxUnlisted is the number of such keys that a reader keeps in mind.
+const maxUnlisted = 256
+
+// noteRename takes two versions of a profile.
+func (r *Reader) noteRename(older, newer *posting.Record) {
+	if older.Username != newer.Username || older.DisplayName != newer.DisplayName {
+		r.unlisted.Add(newer.Author, struct{}{})
+	}
+}
+
+// addUnlisted adds those whom a scan down to floor should have brought, once their own shards bear the names out.
+func (r *Reader) addUnlisted(ctx context.Context, p *pool, floor posting.ID) {
+	var work sync.WaitGroup
+	defer work.Wait()
+	for _, key := range r.unlisted.Keys() {
+		seen := r.Seen(key)
+		if seen == nil || !p.lacks(seen, floor) {
+			continue
+		}
+		work.Go(func() {
+			if current := r.currentProfile(ctx, key); current != nil {
+				if current.Supersedes(seen) && !p.matcher.Match(current) {
+					r.unlisted.Remove(key)
+				}
+				p.mu.Lock()
+				defer p.mu.Unlock()
+				p.add(current)
+			}
+		})
+	}
+}
+
+// lacks reports whether a profile belongs among those from floor upwards, and the pool has no version as new.
+func (p *pool) lacks(profile *posting.Record, floor posting.ID) bool {
+	if profile.ID.Compare(floor) < 0 || profile.ID.Compare(p.high) > 0 || !p.matcher.Match(profile) {
+		return false
+	}
+	rank, _ := p.matcher.Rank(profile)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.newest[profile.ID].Record == nil && nearer(p.horizon, rank) == rank
+}
+
+// currentProfile asks a key's own shard. It returns nil if that is not sure.
+func (r *Reader) currentProfile(ctx context.Context, key posting.Key) *posting.Record {
+	if found, covered := r.find(ctx, shard.Author(key, shard.People), posting.ID(key)); found != nil && covered.whole() {
+		return r.newestSeen(found)
+	}
+	return nil
+}
