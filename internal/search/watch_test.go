@@ -168,8 +168,37 @@ func TestACrowdOfFollowersReadsOnlyFirstPages(t *testing.T) {
 	s.expect(20, "91-91")
 	s.post(150, 0, time.Millisecond)
 	s.expect(20, "142-241, skipped from ever to 240, current since 240")
-	if slices.ContainsFunc(s.quests, func(q quest) bool { return q.low != posting.ID{} || q.high != shard.Top() }) {
-		t.Error("it went past the relays")
+	for _, q := range s.quests {
+		isForStrays := slices.Contains(s.strays(), q.low) && slices.Contains(s.strays(), q.high)
+		if (q.low != posting.ID{} || q.high != shard.Top()) && !isForStrays {
+			t.Error("it went past the relays")
+		}
+	}
+}
+
+func TestACrowdOfFollowersSparesTheReplicas(t *testing.T) {
+	const seconds, spell = 240, 10
+	for _, followers := range []int{18, 150} {
+		var looks [seconds / spell]int
+		for i := range followers {
+			s := newStage(t)
+			s.began = posting.FirstAt(s.began.Order() + uint64(i*617))
+			s.find = func(q quest) finding {
+				f := s.answer(q)
+				f.relayed, f.relayCount = true, followers*2/3
+				looks[s.now.Sub(noon)/time.Second/spell] += btoi(q.high != shard.Top())
+				return f
+			}
+			s.post(1, time.Second, 0)
+			s.step()
+			s.post(api.MaxLimit+1, 0, time.Millisecond)
+			for range seconds - 1 {
+				s.step()
+			}
+		}
+		if most := slices.Max(looks[:]); most == 0 || most > 2*spell {
+			t.Errorf("in each %d s, %d followers ask the replicas so often: %v", spell, followers, looks)
+		}
 	}
 }
 
