@@ -102,12 +102,14 @@ func (a *Account) composeProfile(author posting.Signer, change api.ProfileChange
 	case base.Username == "" && change.Username == nil:
 		return nil, publish.ErrNoUsername
 	}
-	username := strings.TrimPrefix(strings.TrimSpace(changed(base.Username, change.Username)), "@")
-	displayName, bio := changed(base.DisplayName, change.DisplayName), changed(base.Text, change.Bio)
+	old, _ := a.publisher.Mended(base)
+	username := strings.TrimPrefix(strings.TrimSpace(changed(old.Username, change.Username)), "@")
+	displayName, bio := changed(old.DisplayName, change.DisplayName), changed(old.Bio, change.Bio)
 	if _, err := posting.CheckProfile(username, displayName, bio); err != nil {
 		return nil, api.Errorf(api.ErrInvalid, "%w", err)
 	}
-	profile, err := author.WithPayload(changed(base.Payload, change.Payload)).Profile(a.nextVersion(base), username, displayName, bio)
+	author = author.WithPayload(changed(old.Payload, change.Payload))
+	profile, err := author.Profile(a.nextVersion(base), username, displayName, bio)
 	if err != nil {
 		return nil, api.Errorf(api.ErrInvalid, "%w", err)
 	}
@@ -143,6 +145,9 @@ func (a *Account) submitProfile(
 		noted, err := store.Get(a.store, store.Meta, note)
 		newest := known.newest()
 		late := noted == nil
+		if noted == nil {
+			update.AppBase = newest
+		}
 		if !newest.Supersedes(profile) {
 			late = base != nil && newest.Version != *base && newest.Sum != profile.Sum
 		}

@@ -24,6 +24,8 @@ type Version struct {
 type reading struct {
 	texts []string
 	time  string
+	// undated is a text that was also published as if the record had no time.
+	undated string
 }
 
 var formerTextNames = []string{"fulltext", "text", "content", "body", "message", "post", "tweet", "tweettext"}
@@ -58,7 +60,11 @@ func formerReading(w *row) (former reading) {
 		former.texts = append(former.texts, withWarning(first(warningField), body))
 		break
 	}
-	return former
+		if at < 0 || name == "text" && w.written(at) == "" && named(textField, "content") >= 0 {
+			continue
+		}
+		body := w.written(at)
+		if former.texts = []string{body}; isS	return former
 }
 
 // formerPlainText breaks lines only where a block ends, and adds to each link what afterLink says.
@@ -105,6 +111,11 @@ func (r *reader) versionsOf(d draft, today Record) (versions []Version) {
 		// The first release took 202401310930 for milliseconds.
 		if millis, err := strconv.ParseInt(value, 10, 64); err == nil && len(value) == len("202401310930") && millis > 0 {
 			add(body, time.UnixMilli(millis))
+		}
+	}
+	if body := tidy(d.former.undated); body != "" {
+		if at, err := r.timeOf(draft{}, body); err == nil {
+			add(body, at)
 		}
 	}
 	return versions

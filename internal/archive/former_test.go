@@ -35,3 +35,26 @@ func TestEarlierReadingsAreRemembered(t *testing.T) {
 		}
 	}
 }
+
+func TestOddEarlierReadingsAreRememberedToo(t *testing.T) {
+	day := time.Date(2024, 2, 1, 0, 0, 0, 0, time.UTC)
+	at, undated := time.Unix(1706693400, 0).UTC(), time.Date(2024, 2, 1, 13, 23, 54, 844962000, time.UTC)
+	for content, want := range map[string]Version{
+		"text,content,cw,time\n,a,food,1706693400":                 {"CW: food", at},
+		"text,body,cw,time\n,a,food,1706693400":                    {"CW: food", at},
+		`{"id_str":"1","full_text":"a","time":1706693400}`:         {"a", undated},
+		`{"tweet":{"text":"a","date":1706693400}}`:                 {"a", undated},
+		"pubkey,kind,created_at,content\nab,1,1706693400,<p>a</p>": {"a", at},
+		`{"type":"Create","to":"Public","published":"1706693400",` +
+			`"object":{"summary":"food","contentMap":{"en":"a"}}}`: {"CW: food", at},
+	} {
+		var got []Version
+		err := Read(writeFile(t, "posts", content), Options{Undated: day}, func(r Record) error {
+			got = append(slices.Clone(r.Former), Version{r.Text, r.Time})
+			return r.Problem
+		})
+		if err != nil || !slices.Contains(got, want) {
+			t.Errorf("%q: %v, %v", content, got, err)
+		}
+	}
+}

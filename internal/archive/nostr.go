@@ -29,7 +29,11 @@ func (r *reader) fromNostr(event []cell) draft {
 	content, kind, tags := cellNamed(event, "content").value, get("kind"), cellNamed(event, "tags")
 	own := func(id string) string { return get("pubkey") + " " + id } // only its author can delete a note
 	d := draft{text: content, time: get("created_at"), sourceID: get("id")}
-	if d.former = (reading{[]string{content}, d.time}); d.sourceID != "" {
+	d.former = reading{texts: []string{content}, time: d.time}
+	if w, err := newRow(event); err == nil { // in a table it was read as any other row
+		d.former.texts = append(d.former.texts, formerReading(w).texts...)
+	}
+	if d.sourceID != "" {
 		d.origin = own(d.sourceID)
 	}
 	switch {

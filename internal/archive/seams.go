@@ -96,6 +96,8 @@ type possibleName struct {
 	columnValue
 	meaning meaning
 	line    int
+	// isHeard says that its column names an audience, and so judges every value but a blank.
+	isHeard bool
 }
 
 // nameShape is that of a column's name, such as "caption" or "Post Text".
@@ -114,11 +116,11 @@ func (p *possibleNames) note(h header, row []string, line int) {
 		if !met && len(p.values) < maxMeanings {
 			p.values[v] = line
 		}
-		// A column that names an audience is heard, whatever stands in it.
 		isNoted := slices.ContainsFunc(p.names, func(name possibleName) bool { return name.columnValue == v })
-		if mayBeNames && !isNoted && understoodAs(h.names[at]) != namesLevel {
+		if mayBeNames && !isNoted {
 			if m := understoodAs(value); m.tellsAudience() {
-				p.names, p.values[v] = append(p.names, possibleName{v, m, line}), cmp.Or(p.values[v], line)
+				name := possibleName{v, m, line, understoodAs(h.names[at]) == namesLevel}
+				p.names, p.values[v] = append(p.names, name), cmp.Or(p.values[v], line)
 			}
 		}
 	}
@@ -132,8 +134,11 @@ func (p *possibleNames) hiding(row []string) int {
 		}
 		c := cell{value: row[name.column]}
 		v := columnValue{name.column, plainName(c.value)}
+		if c.isBlank() && name.meaning.hides(c) {
+			return name.line
+		}
 		// A word that has been a value before is taken for a name only if a flag follows.
-		if p.values[name.columnValue] < name.line && !isYes(v.plain) && !isNo(v.plain) {
+		if name.isHeard || p.values[name.columnValue] < name.line && !isYes(v.plain) && !isNo(v.plain) {
 			continue
 		}
 		first, met := p.values[v]

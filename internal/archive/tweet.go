@@ -124,6 +124,9 @@ func (r *reader) asTweet(d draft, cells []cell) draft {
 		d.origin = r.originOf(d)
 	}
 	d.former.texts = append(d.former.texts, d.text)
+	if cellNamed(cells, "created_at").isBlank() && !d.anyonesTime {
+		d.former.undated = d.text
+	}
 	at, _ := parseTime(d.time, r.Zone, r.Order) // check reports a bad one
 	if whole, found := r.account.wholeText(t, at); found {
 		d.text, d.attached = whole, t.linksAfterCut(whole)

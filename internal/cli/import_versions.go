@@ -38,7 +38,7 @@ func isTimed(post archive.Record) bool { return post.Dating == archive.Timed }
 
 // minutesOf lists the minutes in which the network may have a post already.
 func minutesOf(post archive.Record) (minutes []time.Time) {
-	if isTimed(post) || len(post.Former) > 0 {
+	if isTimed(post) || !post.Edited.IsZero() || len(post.Former) > 0 {
 		minutes = append(minutes, post.Time.Truncate(time.Minute))
 	}
 	for _, former := range post.Former {
@@ -69,7 +69,7 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	if marked {
 		p.draft.Payload = mark.Payload()
 	}
-	edited := (!post.Edited.IsZero() || post.Service != "") && isTimed(post)
+	edited := !post.Edited.IsZero() || post.Service != "" && isTimed(post)
 
 	var same, older, unknown []api.Post
 	for _, other := range there {
@@ -96,16 +96,19 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 		}
 	}
 
+	ofItsSecond := slices.IndexFunc(unknown, func(other api.Post) bool { return other.Time.Unix() == post.Time.Unix() })
 	switch {
 	case len(same) > 0 && !mayBeImported(same[0], post):
 		return plan{leftOut: otherVersion, rival: same[0].ID}
 	case len(same) > 0:
 		p.draft = offerOf(same[0])
 	case len(older) > 0:
-	case edited && s.isNewest && len(unknown) == 1 && unknown[0].Time.Unix() == post.Time.Unix():
+	case edited && isTimed(post) && s.isNewest && len(unknown) == 1 && ofItsSecond == 0:
 		older = unknown
 	case len(unknown) > 0 && (edited || marked && s.hasSeconds):
 		return plan{leftOut: maybeThere, rival: unknown[0].ID}
+	case ofItsSecond >= 0 && isTimed(post) && s.hasSeconds && !s.isNewest:
+		return plan{leftOut: maybeThere, rival: unknown[ofItsSecond].ID}
 	default:
 		p.draft.UnlessDeleted = s.heedsItsTime(post)
 		for _, v := range unmarkedVersions(post) {

@@ -29,11 +29,10 @@ func (f footing) lost(own, other *posting.Record) Fields {
 // withConcurrent takes in the versions that a step has met. The attempt ends if there is another record to send.
 func (j *job) withConcurrent(r report) report {
 	if j.Rank == 0 {
-		return r
+		return j.noteCrossing(r)
 	}
 	if j.footing.base == nil { // it was sent before a restart
-		base, _ := posting.Parse(j.Base) // nil if there was none
-		j.footing = footing{base: Newest(base), kept: j.FromBase}
+		j.footing = footing{base: j.base(), kept: j.FromBase}
 	}
 	others := slices.DeleteFunc(slices.Clone(r.met), func(other *posting.Record) bool { return !rivals(j.subject, other) })
 	if newest := Newest(others...); j.Sent && newest.Supersedes(j.subject) && j.passedOver(newest) != 0 {

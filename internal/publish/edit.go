@@ -62,6 +62,8 @@ type Update struct {
 	ByClock bool
 	// Builds says that it has fields of the version before, and cannot be signed anew.
 	Builds bool
+	// AppBase is set when an app first submits it, to the newest version that is known here, sent or not.
+	AppBase *posting.Record
 	// Current is the network's version, if Sure says that this has just been read.
 	Current *posting.Record
 	Sure    bool
@@ -73,6 +75,9 @@ type Update struct {
 // is kept or refused, and the next update can build on it.
 func (p *Publisher) Profile(ctx context.Context, u Update, origin Origin, decided func()) (api.ProfileReceipt, error) {
 	t := task{Record: u.Profile.Raw, Keeps: u.Keeps, Builds: u.Builds, Above: Newest(u.Former...).Version}
+	if u.AppBase != nil {
+		t.Base, t.Awaited = u.AppBase.Raw, true
+	}
 	if u.ByClock {
 		t.Base = Newest(u.Former...).Raw
 	}
@@ -101,6 +106,9 @@ func (p *Publisher) Profile(ctx context.Context, u Update, origin Origin, decide
 	}
 	if state == api.Saved && j.cutOff { // it was kept before the removal was known
 		return api.ProfileReceipt{}, ErrNoUsername
+	}
+	if _, undoes := p.Mended(u.Profile); state == api.Saved && j.overtaken || undoes {
+		return api.ProfileReceipt{}, api.ErrOvertaken
 	}
 	receipt := api.ProfileReceipt{Key: u.Profile.Author.String(), Version: u.Profile.Version, State: state}
 	if state == api.Saved && u.ByClock {
@@ -171,8 +179,7 @@ func (j *job) readyProfile() error {
 		return errNeedless
 	}
 	version, base := j.versionOf(&j.task, profile), &posting.Record{}
-	known, _ := posting.Parse(j.Base) // nil if there was none
-	j.footing = footing{base: Newest(known), kept: j.leaves()}
+	j.footing = footing{base: j.base(), kept: j.leaves()}
 	if j.leaves() != 0 || j.isOfDoubtfulAge() {
 		newest, err := j.newestProfile(profile.Author, current)
 		if err != nil {
@@ -184,6 +191,9 @@ func (j *job) readyProfile() error {
 		j.footing.base = newest
 		if base, err = j.withEarlierEdits(newest, profile); err != nil {
 			return err
+		}
+		if j.mayComeBefore(newest) && j.mayStillCount(newest) {
+			return j.holdBelow(newest)
 		}
 	}
 	rebased, err := j.applied(profile, j.leaves(), base, version)

@@ -65,6 +65,14 @@ type task struct {
 	Recalled bool `cbor:"31,keyasint,omitzero"`
 	// FromBase are the fields that a sent edit has from Base.
 	FromBase Fields `cbor:"38,keyasint,omitzero"`
+	// Awaited says that an app's profile is new, and that the app may still be waiting for the reply.
+	Awaited bool `cbor:"-"`
+}
+
+// base is empty if there was none.
+func (t *task) base() *posting.Record {
+	base, _ := posting.Parse(t.Base)
+	return Newest(base)
 }
 
 func (t *task) isDuty() bool { return t.Pause > 0 }

@@ -19,6 +19,9 @@ func (p *Publisher) madeBetween(t *task) (earliest, latest time.Time, known bool
 	if shown := time.UnixMicro(t.Doubt.Wall); known && shown.After(latest) && p.Clock.MayHaveBeenRight(t.Doubt) {
 		latest = shown
 	}
+	if started, may := p.Clock.MayHaveBeenPutRight(t.Doubt); known && may && started.After(latest) {
+		latest = started
+	}
 	return earliest, latest, known
 }
 
@@ -66,13 +69,23 @@ func (j *job) mayStillCount(newest *posting.Record) bool {
 	return j.isOfDoubtfulAge() && newest.Version <= uint64(latest.UnixMilli()) || j.passedOver(newest) != 0
 }
 
-// passedOver returns the fields that the job's profile changes, and that a later version has as they were before.
+// mayComeBefore reports whether the job's profile sets fields of an unseen version that is below it, and yet may be
+// the later. To lower its own instead would let any older change replace it, though every clock was right.
+func (j *job) mayComeBefore(lower *posting.Record) bool {
+	if j.Doubt == nil || lower.Version <= max(j.Above, j.Caution.Follows, uint64(max(j.Doubt.Floor, 0)/1000)) {
+		return false
+	}
+	_, may := j.Clock.MayHaveBeenPutRight(j.Doubt)
+	return may && differing(j.base(), lower)&differing(j.subject, lower)&^j.footing.kept != 0
+}
+
+// passedOver returns the fields that the job's profile sets, and that a later version has otherwise.
+// No version shows when its fields were set, so it may have them from a change that came before the job's.
 func (j *job) passedOver(later *posting.Record) Fields {
 	if j.Keeps == 0 && j.Rank == 0 || later.IsRemoval() {
 		return 0
 	}
-	base, _ := posting.Parse(j.Base) // nil if there was none
-	return differing(j.subject, later) &^ differing(Newest(base), later) &^ j.Keeps &^ j.caution.Load().Settled
+	return differing(j.subject, later) &^ j.Keeps &^ j.caution.Load().Settled
 }
 
 // placeLast puts the task of a profile that has just been signed here after those that are pending.

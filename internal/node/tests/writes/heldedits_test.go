@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
@@ -186,19 +185,28 @@ func TestOfTwoChangesAtTheSameMomentBothLastOrOneIsHeld(t *testing.T) {
 	}
 }
 
-// No peer can sign the version that has both.
-func TestKnownBugOfAnAppsTwoEditsAtTheSameMomentOneIsLost(t *testing.T) {
+func TestAnAppsTwoEditsAtTheSameMomentBothLast(t *testing.T) {
 	withProfile(t, func(w *World, phone, laptop *Peer, _ string) {
 		devices := [2]api.Peer{App(phone), App(laptop)}
-		Must(devices[0].SetProfile(w.Ctx, api.ProfileDraft{Username: "wren"}))
-		key := Must(devices[1].SetProfile(w.Ctx, api.ProfileDraft{Username: "wren"})).Key
-		atOnce(w, 0, devices, [2]api.ProfileChange{{Bio: new("wades")}, {DisplayName: new("Grey")}})
-		knownbug.Always(w.T, func() error {
-			if shown := Must(w.Peers[1].Profile(w.Ctx, key)).Results[0]; shown.Bio == "" || shown.DisplayName == "" {
-				return errors.New("an edit is lost, though neither was refused")
-			}
-			return nil
-		})
+		for try := range 18 {
+			key := Must(devices[try%2].SetProfile(w.Ctx, api.ProfileDraft{Username: "wren"})).Key
+			phone.Host.SetLink(simnet.Link{Delay: time.Duration(1+try%3*20) * time.Millisecond})
+			gap := time.Duration(try/3*30) * time.Millisecond
+			atOnce(w, gap, devices, [2]api.ProfileChange{{Bio: new("wades")}, {DisplayName: new("Grey")}})
+			w.ExpectProfile(key, "wren/Grey/wades/")
+		}
+	})
+}
+
+func TestAnEditIsHeldIfALaterOneMayHaveItsFieldFromAnEarlierOne(t *testing.T) {
+	withProfile(t, func(w *World, phone, laptop *Peer, key string) {
+		Offline(phone, true)
+		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("older")}))
+		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("newer")}))
+		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{DisplayName: new("Grey")}))
+		Offline(phone, false)
+		Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID))
+		w.ExpectProfile(key, "heron/Grey/newer/")
 	})
 }
 
@@ -270,7 +278,7 @@ func TestAClockThatGoesWrongLaterDropsNoChange(t *testing.T) {
 }
 
 // The phone's readings are those of a right clock, and of a removal that came first.
-func TestKnownBugAChangeByASlowClockThatIsPutRightLosesToAnEarlierOne(t *testing.T) {
+func TestAChangeByASlowClockThatIsPutRightIsHeld(t *testing.T) {
 	withProfile(t, func(w *World, phone, laptop *Peer, key string) {
 		w.RestartOffline(phone, -30*time.Second)
 		time.Sleep(time.Minute)
@@ -278,13 +286,24 @@ func TestKnownBugAChangeByASlowClockThatIsPutRightLosesToAnEarlierOne(t *testing
 		Must(phone.RemoveProfile(w.Ctx, ""))
 		w.RestartOffline(phone, 0)
 		Offline(phone, false)
+		Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID))
+		w.ExpectProfile(key, "")
+	})
+}
+
+func TestAChangeByAClockThatWasALittleFastUndoesNoLaterOne(t *testing.T) {
+	withProfile(t, func(w *World, phone, laptop *Peer, key string) {
+		w.RestartOffline(phone, 30*time.Second)
+		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("older")}))
+		time.Sleep(Due)
+		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("newer")}))
 		time.Sleep(time.Minute)
-		knownbug.Always(w.T, func() error {
-			if len(Must(w.Peers[1].Profile(w.Ctx, key)).Results) > 0 && len(w.Listed(phone)) == 0 {
-				return errors.New("the removal is neither made nor held")
-			}
-			return nil
-		})
+		w.RestartOffline(phone, 0)
+		Offline(phone, false)
+		held := w.ExpectHeld(phone, api.ByProfile)[0]
+		w.ExpectProfile(key, "heron//newer/")
+		Must(phone.Confirm(w.Ctx, held.ID))
+		w.ExpectProfile(key, "heron//older/")
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 )
 
 // An import asks the network what was deleted, and this delete has not left its device.
+// The record is the very one that another post of that second would be, so the phone cannot delete it either.
 func TestKnownBugAnImportMissesADeleteThatIsPendingElsewhere(t *testing.T) {
 	InWorld(t, 5, 100, func(t *testing.T, w *World) {
 		phone := w.Phone()
@@ -20,7 +21,10 @@ func TestKnownBugAnImportMissesADeleteThatIsPendingElsewhere(t *testing.T) {
 		post := w.Save(laptop, api.Draft{Text: "regret", Time: at})
 		Offline(phone, true)
 		Must(phone.Delete(w.Ctx, post.ID, ""))
-		Must(laptop.Publish(w.Ctx, api.Draft{Text: "regret, edited", Time: at, UnlessDeleted: true}))
+		edit := w.Save(laptop, api.Draft{Text: "regret, edited", Time: at, UnlessDeleted: true})
+		if unrelated := w.Save(w.LaptopOf(laptop), api.Draft{Text: "regret, edited", Time: at}); unrelated.ID != edit.ID {
+			t.Fatal("the two can be told apart")
+		}
 		Offline(phone, false)
 		w.Drain(phone)
 		time.Sleep(Due)

@@ -1,0 +1,15 @@
+# Of an app's two edits through two peers, one was lost
+
+**Found by** the fix for [crossing edits](bug-crossing-edits-lose-one.md), which left it.
+
+**How it showed.** Both were `saved`, and the later won whole.
+
+**Cause.** The peer that was shown the other version could not sign a third, and did nothing.
+
+**Fix.** It answers 409 with `overtaken`, on which an app already prepares its edit again. If its own version has gone out and displaced the other, the peer remembers the fields that this undid, and puts them into the next edit that it prepares.
+
+**Cost.** A write that gets this 409 may have shown.
+
+**What is left.** An app that has been told `pending` has no request to answer. An edit that displaces a removal stands, since the app signs only what it has asked for.
+
+**Test.** `TestAnAppsTwoEditsAtTheSameMomentBothLast`, over 18 timings.
