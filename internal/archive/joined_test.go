@@ -89,9 +89,15 @@ func TestAHeaderThatPassesForARowPublishesNoPrivateOne(t *testing.T) {
 			t.Errorf("%q gives %q", rest, got)
 		}
 	}
+	for _, column := range []string{"visibility", "status"} {
+		got := summarise(writeFile(t, "a.csv", "text,"+column+"\nWhat a day!,public\ncaption,public\nmine,\n"), options)
+		if !strings.Contains(got[len(got)-1], errJoinedUndated.Error()) {
+			t.Errorf("a blank under a joined header gives %q", got)
+		}
+	}
 	for _, table := range []string{
-		"text,status\nfirst,fine\nsecond,private\nmine,fine\n", "text,visibility\nfirst,public\nmine,\n",
-		"text,status\nWhat a day!,public\nhello,public\nmine,\n", "text,status\nhello,published\nmine,published\n",
+		"text,status\nfirst,fine\nsecond,private\nmine,fine\n", "text,visibility\nWhat a day!,public\nmine,\n",
+		"text,visibility\nfirst,public\nsecond,private\nmine,public\n", "text,status\nhello,published\nmine,published\n",
 	} {
 		if got := summarise(writeFile(t, "a.csv", table), options); !strings.HasSuffix(got[len(got)-1], "Z mine") {
 			t.Errorf("a value was taken for a name: %q", got)

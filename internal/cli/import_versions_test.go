@@ -24,6 +24,7 @@ func TestWhatAnImportDoesWithAPost(t *testing.T) {
 		return post
 	}
 	edit := archive.Record{Text: "at eight", Time: at, SourceID: "1", Edited: spring}
+	bare := archive.Record{Text: "at eight", Time: at}
 	for name, c := range map[string]struct {
 		record            archive.Record
 		there             api.Post
@@ -42,7 +43,9 @@ func TestWhatAnImportDoesWithAPost(t *testing.T) {
 		"another of that minute":    {record: archive.Record{Text: "at eight", Time: at, SourceID: "1"}, there: unmarked, inMinutes: true, offers: "at eight"},
 		"an edit in that minute":    {record: edit, there: unmarked, inMinutes: true, leftOut: maybeThere},
 		"edited back":               {record: archive.Record{Text: "at seven", Time: at, SourceID: "1", Edited: summer}, there: marked("1", time.Time{}), offers: "at seven", replaces: true},
-		"a file with no ids":        {record: archive.Record{Text: "at eight", Time: at}, there: unmarked, offers: "at eight"},
+		"a file with no ids":        {record: bare, there: unmarked, leftOut: maybeThere},
+		"no ids, and newest":        {record: bare, there: unmarked, newest: true, offers: "at eight"},
+		"no ids and no seconds":     {record: bare, there: unmarked, inMinutes: true, offers: "at eight"},
 		"the same text, unmarked":   {record: archive.Record{Text: "at seven", Time: at.Add(time.Millisecond), SourceID: "1"}, there: unmarked, leftOut: otherVersion},
 		"the same text and time":    {record: archive.Record{Text: "at seven", Time: at, SourceID: "1"}, there: unmarked, offers: "at seven"},
 		"an earlier release's text": {record: archive.Record{Text: "CW: at seven", Former: []archive.Version{{Text: "at seven", Time: at}}, Time: at}, there: unmarked, offers: "at seven"},
