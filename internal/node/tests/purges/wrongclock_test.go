@@ -59,12 +59,12 @@ func TestAnEditByAFastClockUndoesNoLaterOne(t *testing.T) {
 	for name, c := range map[string]struct {
 		later *api.ProfileChange
 		want  string
-		// confirmed is the profile once two held edits are made. If it is empty, none may be held.
+		// confirmed is the profile once the held changes are made. If it is empty, none may be held.
 		confirmed string
 	}{
 		"removed":   {&api.ProfileChange{Remove: true}, "", ""},
-		"renamed":   {&api.ProfileChange{Username: new("stork")}, "stork///", "stork/Great/wades/"},
-		"rewritten": {&rewrite, "stork/White/nests/", ""},
+		"renamed":   {&api.ProfileChange{Username: new("stork")}, "stork///", "egret/Great/wades/"},
+		"rewritten": {&rewrite, "stork/White/nests/", "egret/Great/wades/"},
 		"untouched": {nil, "egret/Great/wades/", ""},
 	} {
 		for restarts := range 2 {
@@ -86,7 +86,7 @@ func TestAnEditByAFastClockUndoesNoLaterOne(t *testing.T) {
 					}
 					Offline(phone, false)
 					if c.confirmed != "" {
-						held := w.ExpectHeld(phone, api.ByProfile, api.ByProfile)
+						held := w.ExpectHeld(phone, api.ByProfile, api.ByProfile, api.ByProfile)
 						w.ExpectProfile(key, c.want)
 						for _, edit := range held {
 							Must(phone.Confirm(w.Ctx, edit.ID))

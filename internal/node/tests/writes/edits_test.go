@@ -180,10 +180,22 @@ func TestSavingAnOldProfileAnewDoesNotDropAPendingRename(t *testing.T) {
 }
 
 func TestAProfileIsNotSavedOnOneReplicasWordOfALaterOne(t *testing.T) {
+	afterOneReplicasWord(t, "", func(w *World, phone *Peer, key string) {
+		w.Drain(phone)
+		w.ExpectProfile(key, "")
+	})
+	afterOneReplicasWord(t, "stork", func(w *World, phone *Peer, key string) {
+		Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID))
+		w.ExpectProfile(key, "egret///")
+	})
+}
+
+// afterOneReplicasWord has a phone rename heron to egret, and be shown a later version with some username.
+func afterOneReplicasWord(t *testing.T, username string, test func(w *World, phone *Peer, key string)) {
 	InWorld(t, 5, 100, func(_ *testing.T, w *World) {
 		key := newOwnKey()
 		signer := posting.Signer{Network: w.Peers[0].Rules().ID(), Secret: key.PrivateKey}
-		later := Must(signer.Profile(uint64(time.Now().Add(time.Hour).UnixMilli()), "stork", "", ""))
+		later := Must(signer.Profile(uint64(time.Now().Add(time.Hour).UnixMilli()), username, "", ""))
 		// The replica that is first to answer shows a version that reached no other, and that it then loses.
 		w.InterceptAll(func(_ uint8, at string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
 			admit, is := request.(wire.Request[wire.Admit])
@@ -201,10 +213,10 @@ func TestAProfileIsNotSavedOnOneReplicasWordOfALaterOne(t *testing.T) {
 		phone := w.Phone()
 		Must(phone.CreateIdentity(w.Ctx, api.DefaultIdentity, node.SecretOf(key.PrivateKey)))
 		for _, name := range []string{"heron", "egret"} {
-			Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: name}))
 			w.Drain(phone)
+			Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: name}))
 		}
-		w.ExpectProfile(key.hex, "stork///")
+		test(w, phone, key.hex)
 	})
 }
 
