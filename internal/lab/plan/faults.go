@@ -43,6 +43,10 @@ const (
 	DiskOldThree Kind = "disk-old-three"
 	// PowerMany is the blackout, which has settings of its own.
 	PowerMany Kind = "power-many"
+	// These follow from the groups setting.
+	CutGroups   Kind = "cut-groups"
+	PowerGroups Kind = "power-groups"
+	KillGroups  Kind = "kill-groups"
 )
 
 // Fault is one fault. Its victims are chosen when it strikes, from the ring as it then is.
@@ -51,6 +55,8 @@ type Fault struct {
 	At, Span time.Duration
 	// ForGood means that the victims' data never returns.
 	ForGood bool
+	// Groups are the victims instead, if it strikes whole groups.
+	Groups []int
 }
 
 // traits is what planning must know of a kind of fault.

@@ -57,6 +57,19 @@ func TestABlackoutIsJudgedDuringAndAfter(t *testing.T) {
 	mustJudge(t, record, "ranges that kept their majority", "after the return, answers flagged")
 }
 
+func TestWholeGroupsAreCutOffRestartedAndDestroyed(t *testing.T) {
+	t.Parallel()
+	record := mustPass(t, small(t, "machines", "peers=20", "nat=0%", "data=2", "warmup=5s", "lead-in=0s", "for=45s",
+		"sleepers=0%", "hostile=0%", "churn=0%"))
+	struck := map[string]int{}
+	for _, f := range record.Faults {
+		struck[f.Kind] += len(f.Peers)
+	}
+	if struck["cut-groups"] != 3 || struck["power-groups"] != 2 || struck["kill-groups"] != 2 {
+		t.Errorf("the faults struck %v", struck)
+	}
+}
+
 func TestPhonesAreJudgedByTheirLinks(t *testing.T) {
 	t.Parallel()
 	s := small(t, "phones", "peers=80", "data=2", "warmup=15s", "for=80s", "jumping-links=40%", "settle=1s")

@@ -47,6 +47,10 @@ func (s *strike) hit() {
 		s.kill(s.replicas(1))
 	case plan.PowerAll:
 		s.kill(s.fleet.Peers)
+	case plan.PowerGroups, plan.KillGroups:
+		s.kill(s.inGroups(s.Groups...))
+	case plan.CutGroups:
+		s.cutGroups()
 	case plan.DiskFull, plan.DiskSlow:
 		s.spoilDisks()
 	case plan.DiskEmpty, plan.DiskOld:
@@ -262,18 +266,7 @@ func (s *strike) cut() {
 	if s.rng.IntN(2) == 0 {
 		victims = s.share(min(0.5, 0.1+0.5*s.rng.Float64()))
 	}
-	inside := map[int]bool{}
-	for _, p := range victims {
-		inside[p.Index] = true
-	}
-	var few, rest []netip.AddrPort
-	for i := range s.plan.Peers {
-		if inside[i] {
-			few = append(few, s.fleet.Addr(i))
-		} else {
-			rest = append(rest, s.fleet.Addr(i))
-		}
-	}
+	few, rest := s.divide(victims)
 	switch {
 	case s.Kind == plan.Cut:
 		s.silence("", victims, s.fleet.Net.Cut(few, rest))
@@ -282,6 +275,34 @@ func (s *strike) cut() {
 	default:
 		s.silence("they do not hear", victims, s.fleet.Net.CutOneWay(rest, few))
 	}
+}
+
+// divide returns the addresses of some peers, and those of all others.
+func (s *strike) divide(victims []*fleet.Peer) (few, rest []netip.AddrPort) {
+	inside := map[int]bool{}
+	for _, p := range victims {
+		inside[p.Index] = true
+	}
+	for i := range s.plan.Peers {
+		if inside[i] {
+			few = append(few, s.fleet.Addr(i))
+		} else {
+			rest = append(rest, s.fleet.Addr(i))
+		}
+	}
+	return few, rest
+}
+
+func (s *strike) inGroups(groups ...int) []*fleet.Peer {
+	return s.fleet.Select(func(p *fleet.Peer) bool { return slices.Contains(groups, s.plan.GroupOf(p.Index)) })
+}
+
+// cutGroups leaves each group to itself.
+func (s *strike) cutGroups() {
+	for _, group := range s.Groups {
+		defer s.fleet.Net.Cut(s.divide(s.inGroups(group)))()
+	}
+	s.silence("", s.inGroups(s.Groups...), func() {})
 }
 
 func (s *strike) spoilPackets() {

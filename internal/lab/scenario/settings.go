@@ -111,6 +111,7 @@ type Settings struct {
 	LongestPause time.Duration
 	Beyond       bool
 	Cuts         string
+	Groups       int
 
 	Settle                                time.Duration
 	AuditPosts, AuditSearches, AuditPages int
@@ -195,6 +196,8 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(span{&s.LongestPause}, "longest-pause", "the longest pause fault")
 	f.Var(toggle{&s.Beyond}, "beyond", "faults may lose three or more replicas of a shard for good")
 	f.StringVar(&s.Cuts, "cuts", s.Cuts, "the story of a sequence of cuts, such as growing; empty for none")
+	f.Var(count{&s.Groups}, "groups",
+		"if not 0, the peers form so many groups: in the event three are cut off, two lose power and two are destroyed")
 
 	f.Var(span{&s.Settle}, "settle", "the longest wait for the network to recover before the audit")
 	f.Var(count{&s.AuditPosts}, "audit-posts", "the most posts of the run that the audit looks for; 0 for all")
@@ -288,6 +291,8 @@ func (s *Settings) checkBenchmarks() error {
 		return errors.New("event-from is too late for the traffic")
 	case s.Blackout > 0 && (s.BlackoutAt == 0 || s.BlackoutAt+s.BlackoutFor >= s.For):
 		return errors.New("a blackout must begin and end within the traffic: change blackout-at, blackout-for or for")
+	case s.Groups > 0 && s.Groups < 7:
+		return errors.New("seven groups are struck, so there must be at least as many")
 	case s.Phones > s.NAT:
 		return errors.New("phones are behind NAT, so their share cannot be above nat")
 	case s.SlowestTrip < ShortestJump:
