@@ -35,13 +35,14 @@ type demand struct {
 }
 
 // newestQuorum returns a quorum from the shortest prefix of reports that holds one, in their order.
-// It prefers one with the first report, which is the peer's own.
+// It prefers one with the first report, which is the peer's own. A prefix must owe just what all the reports do:
+// it can seem to owe less, by leaving out a disk that has gone back or the fellow that knows it.
 func (d *demand) newestQuorum(reports []Report) []Report {
 	greatest := d.quorum(reports)
-	debts := len(d.debts(greatest))
+	debts := d.debts(greatest)
 	for n := d.named.Replicas().Majority(); n < len(greatest); n++ {
 		group := d.quorum(greatest[:n])
-		if group != nil && group[0].From == greatest[0].From && len(d.debts(group)) <= debts {
+		if group != nil && group[0].From == greatest[0].From && sameSets(d.debts(group), debts) {
 			return group
 		}
 	}
@@ -123,8 +124,8 @@ func (d *demand) debts(group []Report) (owed []Set) {
 	return owed
 }
 
-// outcome returns what becomes of a peer's history when it renews through a quorum.
-func (d *demand) outcome(own History, self Self, group []Report) History {
+// outcome returns what becomes of a peer's history when it renews through a quorum of those that it has heard.
+func (d *demand) outcome(own History, self Self, group, heard []Report) History {
 	h := History{Rooted: d.in == unbroken, Proven: true, Active: true}
 	if d.in == unbroken {
 		return h
@@ -137,14 +138,14 @@ func (d *demand) outcome(own History, self Self, group []Report) History {
 		return h
 	}
 	h.Proven, h.ProvenIn = own.Proven, own.ProvenIn
-	h.dateDebts(own, d.named, group, self.Wall)
+	h.dateDebts(own, d.named, group, heard, self.Wall)
 	h.bound()
 	return h
 }
 
 // dateDebts gives a doubt the latest date that the group knows, so that neither a sleeper nor a newcomer lengthens
 // its day. But a liar can call any set long owed. One that is still open somewhere is a new debt, unless three owe it.
-func (h *History) dateDebts(own History, named Set, group []Report, wall time.Time) {
+func (h *History) dateDebts(own History, named Set, group, heard []Report, wall time.Time) {
 	open := append(replicasOf(own.Open), named.Replicas())
 	latest, secondLatest := own.DoubtUntil, own.DoubtUntil
 	for _, r := range group {
@@ -156,7 +157,7 @@ func (h *History) dateDebts(own History, named Set, group []Report, wall time.Ti
 		h.DoubtUntil = secondLatest // one liar could date the same debts anew in every report, and so shut a gate for good
 	}
 	isNew := func(s Set) bool {
-		return covers(h.Owed, s) && !covers(own.Owed, s) && debtors(s, named, group) < ring.Quorum
+		return covers(h.Owed, s) && !covers(own.Owed, s) && debtors(s, named, heard) < ring.Quorum
 	}
 	if h.DoubtUntil == 0 || slices.ContainsFunc(open, isNew) {
 		h.doubt(wall, Patience)

@@ -46,7 +46,7 @@ func (s State) renewReformed(self Self, usable []Report, stuck time.Duration) (S
 	}
 	s.force(greatest)
 	s.inherit(group)
-	s.dateDebts(own, s.Named, greatest, self.Wall)
+	s.dateDebts(own, s.Named, greatest, usable, self.Wall)
 	s.countWaits(usable)
 	s.AsOf = max(s.AsOf, group[len(group)-1].Asked)
 	s.bound()

@@ -84,7 +84,7 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 			outrun = outrun || group != nil
 			continue
 		}
-		s.History = d.outcome(s.History, self, group)
+		s.History = d.outcome(s.History, self, group, usable)
 		s.countWaits(usable)
 		s.AsOf = max(s.AsOf, group[len(group)-1].Asked)
 		return s, true

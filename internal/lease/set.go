@@ -122,6 +122,11 @@ func (s Set) within(other Set) bool {
 
 func holds(sets []Set, s Set) bool { return slices.ContainsFunc(sets, s.Same) }
 
+// sameSets compares two lists in which no set comes twice.
+func sameSets(a, b []Set) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(s Set) bool { return !holds(b, s) })
+}
+
 // covers reports whether a list has a set, or all of its members where either has been pooled.
 func covers(sets []Set, s Set) bool {
 	if s.IsPool() || slices.ContainsFunc(sets, Set.IsPool) {
