@@ -50,21 +50,21 @@ func formerReading(w *row) (former reading) {
 	}
 	for _, name := range formerTextNames {
 		at := named(textField, name)
-		if at < 0 || name == "text" && w.written(at) == "" && named(textField, "content") >= 0 {
+		if at < 0 {
 			continue
 		}
 		body := w.written(at)
-		if former.texts = []string{body}; isStatus(w.cells[at], w.cells) {
+		if name == "text" && body == "" && named(textField, "content") >= 0 {
+			former.texts = []string{withWarning(first(warningField), "")} // in a table, the warning went out alone
+			continue
+		}
+		if former.texts = append(former.texts, body); isStatus(w.cells[at], w.cells) {
 			body = formerPlainText(body, func(shown, address string) string { return serverOf(shown, address, statusMentions(w.cells)) })
 		}
 		former.texts = append(former.texts, withWarning(first(warningField), body))
 		break
 	}
-		if at < 0 || name == "text" && w.written(at) == "" && named(textField, "content") >= 0 {
-			continue
-		}
-		body := w.written(at)
-		if former.texts = []string{body}; isS	return former
+	return former
 }
 
 // formerPlainText breaks lines only where a block ends, and adds to each link what afterLink says.

@@ -256,7 +256,7 @@ func (s *peopleSearch) confirm(ctx context.Context, remembered []*posting.Record
 		current := make(chan *posting.Record, 1)
 		s.current[p.ID] = current
 		s.reads.Go(func() {
-			if found := s.currentProfile(ctx, p.Author); found != nil {
+			if found, _ := s.currentProfile(ctx, p.Author); found != nil {
 				current <- found
 			}
 			close(current)

@@ -200,7 +200,7 @@ func (r *Reader) findBearers(ctx context.Context, name string) finding {
 	s.giveUp = r.stuckAt(time.Now())
 	s.lookUpFirstPage(ctx)
 	covered := s.run(ctx)
-	r.addUnlisted(ctx, p, covered.floor)
+	covered.doubtful = !r.addUnlisted(ctx, p, covered.floor) || covered.doubtful
 	f := findingOf(p, covered, q)
 	f.shards = []api.ShardAnswer{shardAnswer(term, covered)}
 	return f

@@ -3,6 +3,7 @@ package search
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -22,16 +23,19 @@ func (r *Reader) noteRename(older, newer *posting.Record) {
 }
 
 // addUnlisted adds those whom a scan down to floor should have brought, once their own shards bear the names out.
-func (r *Reader) addUnlisted(ctx context.Context, p *pool, floor posting.ID) {
+// It reports false if one of those could not say in time.
+func (r *Reader) addUnlisted(ctx context.Context, p *pool, floor posting.ID) (sure bool) {
 	var work sync.WaitGroup
-	defer work.Wait()
+	var unsure atomic.Bool
 	for _, key := range r.unlisted.Keys() {
 		seen := r.Seen(key)
 		if seen == nil || !p.lacks(seen, floor) {
 			continue
 		}
 		work.Go(func() {
-			if current := r.currentProfile(ctx, key); current != nil {
+			if current, sure := r.currentProfile(ctx, key); !sure {
+				unsure.Store(true)
+			} else if current != nil {
 				if current.Supersedes(seen) && !p.matcher.Match(current) {
 					r.unlisted.Remove(key)
 				}
@@ -41,6 +45,8 @@ func (r *Reader) addUnlisted(ctx context.Context, p *pool, floor posting.ID) {
 			}
 		})
 	}
+	work.Wait()
+	return !unsure.Load()
 }
 
 // lacks reports whether a profile belongs among those from floor upwards, and the pool has no version as new.
@@ -55,9 +61,10 @@ func (p *pool) lacks(profile *posting.Record, floor posting.ID) bool {
 }
 
 // currentProfile asks a key's own shard. It returns nil if that is not sure.
-func (r *Reader) currentProfile(ctx context.Context, key posting.Key) *posting.Record {
-	if found, covered := r.find(ctx, shard.Author(key, shard.People), posting.ID(key)); found != nil && covered.whole() {
-		return r.newestSeen(found)
+func (r *Reader) currentProfile(ctx context.Context, key posting.Key) (_ *posting.Record, sure bool) {
+	found, covered := r.find(ctx, shard.Author(key, shard.People), posting.ID(key))
+	if found == nil || !covered.whole() {
+		return nil, covered.whole()
 	}
-	return nil
+	return r.newestSeen(found), true
 }

@@ -50,7 +50,7 @@ func (r *Reader) readStretch(ctx context.Context, list shard.List, from bookmark
 		if s.doubtful = s.doubtful || doubtful; !s.progressed {
 			s.floor = from.low // whatever has arrived
 		}
-		r.addUnlisted(ctx, pool, s.floor)
+		s.doubtful = !r.addUnlisted(ctx, pool, s.floor) || s.doubtful
 		for _, record := range s.undisputed(pool, s.floor) {
 			rank, _ := matcher.Rank(record)
 			s.people = append(s.people, person{record, rank})

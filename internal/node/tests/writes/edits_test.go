@@ -180,13 +180,17 @@ func TestSavingAnOldProfileAnewDoesNotDropAPendingRename(t *testing.T) {
 }
 
 func TestAProfileIsNotSavedOnOneReplicasWordOfALaterOne(t *testing.T) {
-	afterOneReplicasWord(t, "", func(w *World, phone *Peer, key string) {
-		w.Drain(phone)
-		w.ExpectProfile(key, "")
+	t.Run("a removal", func(t *testing.T) {
+		afterOneReplicasWord(t, "", func(w *World, phone *Peer, key string) {
+			w.Drain(phone)
+			w.ExpectProfile(key, "")
+		})
 	})
-	afterOneReplicasWord(t, "stork", func(w *World, phone *Peer, key string) {
-		Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID))
-		w.ExpectProfile(key, "egret///")
+	t.Run("a rename", func(t *testing.T) {
+		afterOneReplicasWord(t, "stork", func(w *World, phone *Peer, key string) {
+			Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID))
+			w.ExpectProfile(key, "egret///")
+		})
 	})
 }
 
