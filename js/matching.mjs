@@ -1,29 +1,23 @@
-// Tells a result that cannot match its query. A peer's rules for words take Unicode tables, so these are looser:
+// Tells a result that cannot match its query. A peer also finds other spellings of a word, so these rules are looser:
 // whatever a peer finds must pass. docs/gateway.md says what they let through.
 import { maybe, no, parseQuery, signOf, yes } from "./query.mjs";
+import { fold, read, respell, surelyHas } from "./words.mjs";
 
 /** @typedef {{author: string, time: string, text: string, labels: string[]}} Content */
-/** @typedef {(post: Content & {letters: string}) => number} Test gives no, maybe or yes */
+/** @typedef {Map<string, {keys: string[], areAll: boolean}>} Bearers by folded username */
+/** @typedef {{letters: string, reading: import("./words.mjs").Reading, bearers: Bearers, isNegated?: boolean}} Facts */
+/** @typedef {(post: Content & Facts) => number} Test gives no, maybe or yes */
 
-/** These are searched as other letters, though Unicode gives them no decomposition. */
-const respellings = "ßss æae œoe øo ıi łl đd ħh ɓb ɗd ƙk ƴy ςσ ٱا کك یي ىي ةه ـ ʼ ʻ";
-const respelled = new Map(respellings.split(" ").map((pair) => [pair[0], pair.slice(1)]));
-
-/** @type {(digit: string) => string} */
-function valueOf(digit) {
-  let below = 0; // every script has its digits in a row
-  while (/\p{Nd}/u.test(String.fromCodePoint(Number(digit.codePointAt(0)) - below - 1))) below++;
-  return String(below % 10);
-}
+/** A word may end in either of two Arabic letters. */
+const twins = new Map(["ىي", "ةه", "ـ"].map((pair) => [pair[0], pair.slice(1)]));
 
 /** @type {(char: string) => string} */
 const folded = (char) =>
   char
     .normalize("NFKD")
     .toLowerCase()
-    .replace(/\p{Nd}/gu, valueOf)
     .replace(/[ァ-ヶヽヾ]/g, (kana) => String.fromCharCode(kana.charCodeAt(0) - 0x60))
-    .replace(/./gu, (letter) => respelled.get(letter) ?? letter)
+    .replace(/./gu, (letter) => twins.get(letter) ?? respell(letter))
     .replace(/[^\p{L}\p{N}\p{Extended_Pictographic}\p{Regional_Indicator}]/gu, "");
 
 /**
@@ -67,24 +61,40 @@ function patternOf(word) {
 /** A peer may take one of these for a gap in a phrase, though it folds to letters here. */
 const mayBeAGap = /(?!\p{ASCII})[\p{S}\p{N}\p{Extended_Pictographic}]/u;
 
-/**
- * Only a word, hashtag or phrase in ASCII can be known to be there, or to be out of order.
- * @type {(typed: string) => Test}
- */
+/** A peer may add Arabic prefixes to a word, or take them off. */
+const withoutPrefixLetters = (/** @type {string} */ letters) => letters.replace(/[ وبكفال]/g, "");
+
+/** Words with signs that no other spelling lacks, as in @ana, $cat, c++ and example.org. */
+const signedWord = /^(?!.*(?:www\.|\p{Script=Arabic}))(?:[@$]\p{Ll}+|\p{Ll}+(?:\++|#|(?:\.\p{Ll}+)+))$/u;
+
+/** @type {(typed: string) => Test} */
 function hasWords(typed) {
-  const words = (typed.startsWith('"') ? typed.split(/[\s\p{Cc}"]+/u) : [typed]).flatMap(wordsOf);
-  const [, word, phrase] = typed.toLowerCase().match(/^(?:(#?[a-z][a-z0-9]*)|"([a-z]+(?: [a-z]+)*)")$/) ?? [];
-  const spelled = word ?? phrase?.replaceAll(" ", "[.,!?:;]* +#?");
-  const surely = spelled && new RegExp(`(?<=^|[ \\n])[("#]?${spelled}[.,!?:;)"]*(?=[ \\n]|$)`, "i");
-  const joined = plain(typed);
+  const isQuoted = typed.startsWith('"');
+  const words = (isQuoted ? typed.split(/[\s\p{Cc}"]+/u) : [typed]).flatMap(wordsOf);
+  const [wanted, joined] = [read(isQuoted ? typed.slice(1, -1) : typed), plain(typed)];
+  const [isTag, isPhrase] = [/^#\p{L}[\p{L}\p{M}\d]*$/u.test(typed), /^"[\p{L}\p{M}\d '-]+"$/u.test(typed)];
+  const isOneClause = !(isQuoted ? /"/ : /[ "]/).test(wanted.folded);
   /** @param {string} text */
   const hasTag = (text) => text.split(/[#＃﹟]/).some((rest, i) => i > 0 && plain(rest).startsWith(joined));
-  return ({ text, letters }) => {
-    if (!words.every((pattern) => pattern.test(letters)) || (word?.startsWith("#") && !hasTag(text))) return no;
-    if (phrase && !mayBeAGap.test(text) && !letters.replaceAll(" ", "").includes(joined)) return no;
-    return surely && surely.test(text) ? yes : maybe;
+  return ({ text, letters, reading }) => {
+    if (!words.every((pattern) => pattern.test(letters)) || (isTag && !hasTag(text))) return no;
+    const isInOrder = mayBeAGap.test(text) || withoutPrefixLetters(letters).includes(withoutPrefixLetters(joined));
+    if (isPhrase && !isInOrder) return no;
+    if (signedWord.test(wanted.folded) && !reading.folded.replaceAll("'", "").includes(wanted.folded)) return no;
+    return isOneClause && surelyHas(reading, wanted) ? yes : maybe;
   };
 }
+
+/**
+ * An author who may or may not bear the name gets the verdict that leaves the post out.
+ * @type {(name: string) => Test}
+ */
+const isBy =
+  (name) =>
+  ({ author, bearers, isNegated }) => {
+    const found = bearers.get(name);
+    return found?.keys.includes(author) || (isNegated && !found?.areAll) ? yes : no;
+  };
 
 /** @type {(label: string) => Test} */
 function hasLabel(label) {
@@ -96,8 +106,8 @@ function hasLabel(label) {
 /** A peer reads a piece once more when it is folded, and these can then make syntax. */
 const mayHideSyntax = /^[-"].*(?<!")$|^-|\u200b/;
 
-/** @type {(typed: string, me: string | undefined) => Test} */
-function testOf(typed, me) {
+/** @type {(typed: string, me: string | undefined, names: Set<string>) => Test} */
+function testOf(typed, me, names) {
   const signs = [...typed].map(signOf).join("");
   if ([typed, signs].some((form) => mayHideSyntax.test(form))) return () => maybe;
   const [filter, name, value] =
@@ -109,8 +119,12 @@ function testOf(typed, me) {
       .match(/^(\w+):(.+)/) ?? [];
   const key = value === "me" ? me : value;
   switch (name) {
-    case "from":
-      return /^(me|[0-9a-f]{64})$/.test(value) ? ({ author }) => (author === key ? yes : no) : () => maybe;
+    case "from": {
+      if (/^(me|[0-9a-f]{64})$/.test(value)) return ({ author }) => (author === key ? yes : no);
+      const username = fold(signs).replace(/^from:@?|,+$/g, "");
+      names.add(username);
+      return isBy(username);
+    }
     case "to":
       return hasLabel(`to:${key}`);
     case "lang":
@@ -132,14 +146,18 @@ function testOf(typed, me) {
 }
 
 /**
- * Returns a test of whether a post may match a query.
+ * Returns a test of whether a post may match a query, with the usernames whose bearers it needs.
  * @param {string} query
  * @param {string} [me] the key that from:me and to:me stand for
- * @returns {(post: Content) => boolean}
  */
 export function matcher(query, me) {
-  const test = parseQuery(query, (typed) => testOf(typed, me));
-  return (post) => test({ ...post, letters: lettersOf(post.text) }) !== no;
+  /** @type {Set<string>} */
+  const names = new Set();
+  const test = parseQuery(query, (typed) => testOf(typed, me, names));
+  /** @type {(post: Content, bearers?: Bearers) => boolean} */
+  const matches = (post, bearers = new Map()) =>
+    test({ ...post, letters: lettersOf(post.text), reading: read(post.text), bearers }) !== no;
+  return Object.assign(matches, { names: [...names] });
 }
 
 /** @type {(query: string, profile: {username: string, display_name: string}) => boolean} */

@@ -14,6 +14,7 @@ import {
   readProfile,
   readRecord,
 } from "./records.mjs";
+import { fold } from "./words.mjs";
 
 /** @typedef {import("./records.mjs").Record} Record */
 /** @typedef {{signed: string, signature: string}} Signed in base64, as is every payload */
@@ -36,6 +37,9 @@ const clockSlackMs = 60 * 60 * 1000;
 
 /** A gateway sends something on a stream every 15 s, and takes up to 20 s to prepare a write. */
 const silenceMs = 35_000;
+
+/** A rename shows everywhere within this time. */
+const dueMs = 10_000;
 
 export class MurmurError extends Error {
   /**
@@ -166,7 +170,9 @@ export class Gateway {
    */
   search = async (query, page) => {
     const answer = await this.#get("/v1/search", { q: query, as: this.key, ...page });
-    const checked = sifted(answer, await this.#posts(answer.results), matcher(query, this.key));
+    const [posts, matches] = [await this.#posts(answer.results), matcher(query, this.key)];
+    const bearers = await this.#bearers(posts.length > 0 ? matches.names : []);
+    const checked = sifted(answer, posts, (post) => matches(post, bearers));
     return { ...checked, suggestions: answer.suggestions ?? [] };
   };
 
@@ -220,10 +226,18 @@ export class Gateway {
   async *follow(query, { signal, resume } = {}) {
     const matches = matcher(query, this.key);
     const reply = request(this.#url("/v1/search/live", { q: query, as: this.key, resume }), { signal });
+    let [bearers, askedAt] = [new Map(), -Infinity];
+    /** @param {Post} post */
+    const belongs = async (post) => {
+      if (Math.abs(Date.now() - askedAt) < dueMs && matches(post, bearers)) return true;
+      // A failed look costs one post, which is owned up to, and not the stream.
+      [askedAt, bearers] = [Date.now(), await this.#bearers(matches.names).catch(() => new Map())];
+      return matches(post, bearers);
+    };
     for await (const { event, data } of serverSentEvents(reply)) {
       const [post] = event === "post" ? await this.#posts([data]) : [];
       if (event !== "post") yield { event, id: data.id, since: data.since, until: data.until, error: data.error };
-      else yield post && matches(post) ? { event, post } : { event: "rejected" };
+      else yield post && (await belongs(post)) ? { event, post } : { event: "rejected" };
     }
   }
 
@@ -403,6 +417,32 @@ export class Gateway {
   async #profiles(results) {
     const verified = await this.#verified(results, kinds.profile);
     return verified.map(({ record, kept }) => ({ key: record.author, ...readProfile(record), ...kept }));
+  }
+
+  /**
+   * Finds the keys whose signed profiles have some usernames. Those come first in a search for people.
+   * @param {string[]} names
+   * @returns {Promise<import("./matching.mjs").Bearers>}
+   */
+  async #bearers(names) {
+    const maxPages = 6; // a peer refuses a name that over a hundred bear
+    /** @param {string} name */
+    const bearersOf = async (name) => {
+      const keys = [];
+      for (let page = 0, cursor; page < maxPages; page++) {
+        const answer = await this.#get("/v1/people", { q: name, cursor });
+        const profiles = await this.#profiles(answer.results);
+        const exact = profiles.filter(({ username }) => fold(username) === name);
+        const current = exact.filter((profile) => this.#isNewest(profile));
+        keys.push(...current.map(({ key }) => key));
+        const isWhole = !answer.partial && current.length === exact.length;
+        cursor = answer.next;
+        if (!isWhole || !cursor || exact.length < profiles.length) return { keys, areAll: isWhole };
+      }
+      return { keys, areAll: false };
+    };
+    const found = await Promise.all(names.map(bearersOf));
+    return new Map(names.map((name, i) => [name, found[i]]));
   }
 
   /** @param {string} key */

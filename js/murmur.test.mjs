@@ -109,6 +109,31 @@ test("a true post that was not asked for is left out", async () => {
   }
 });
 
+test("a username takes its bearer's signed profile", async () => {
+  const cy = await connect(url, { keys: await newKeys() });
+  const [name, word] = [`Çy${cy.key?.slice(0, 20)}`, `tern${cy.key}`];
+  await cy.setProfile({ username: name });
+  const [his, hers] = [await saved(cy.publish({ text: word })), await saved(ann.publish({ text: word }))];
+  while ((await bob.people(name)).results.length === 0) await new Promise((resolve) => setTimeout(resolve, 500));
+  /** @param {string} query */
+  const found = async (query) => (await bob.search(`${word} ${query}`)).results.map(({ id }) => id);
+  /** @type {(people: (path: string) => Promise<Response>) => void} */
+  const showingBoth = (people) =>
+    lying((path, init) =>
+      path.includes("/v1/people") ? people(path) : honestFetch(`${path.split("?")[0]}?q=${word}`, init),
+    );
+  showingBoth(honestFetch);
+  assert.deepEqual([await found(`from:@c${name.slice(1)}`), await found(`-from:@${name}`)], [[his], [hers]]);
+  const events = [];
+  for await (const { event, post } of bob.follow(`${word} from:@${name}`)) {
+    if (event === "current") break;
+    if (event !== "error") events.push(post?.id ?? event);
+  }
+  assert.deepEqual(events, [his, "rejected"]);
+  showingBoth(changing((answer) => Object.assign(answer, { results: [], partial: true })));
+  assert.deepEqual([await found(`from:@${name}`), await found(`-from:@${name}`)], [[], []]);
+});
+
 test("a profile never goes back", async () => {
   await ann.setProfile({ username: "@ann_old", display_name: "Ann Öst" });
   const old = await (await honestFetch(`${url}/v1/profiles/${ann.key}`)).text();

@@ -67,7 +67,7 @@ export const [no, maybe, yes] = [-1, 0, 1];
 
 /**
  * Returns a query's verdict on something, from those of its words, phrases and filters.
- * @template T
+ * @template {{isNegated?: boolean}} T
  * @param {string} query
  * @param {(typed: string) => (subject: T) => number} testOf
  * @returns {(subject: T) => number}
@@ -79,7 +79,7 @@ export function parseQuery(query, testOf) {
   /** @type {(tests: Test[]) => Test} */
   const anyOf = (tests) => (subject) => Math.max(...tests.map((test) => test(subject)));
   /** @type {(test: Test) => Test} */
-  const not = (test) => (subject) => -test(subject);
+  const not = (test) => (subject) => -test({ ...subject, isNegated: !subject.isNegated });
 
   const rest = piecesOf(query);
   /** @param {Piece} [piece] */

@@ -55,16 +55,24 @@ func formerReading(w *row) (former reading) {
 		}
 		body := w.written(at)
 		if name == "text" && body == "" && named(textField, "content") >= 0 {
-			former.texts = []string{withWarning(first(warningField), "")} // in a table, the warning went out alone
+			former.texts = []string{formerWarned(first(warningField), "")} // in a table, the warning went out alone
 			continue
 		}
 		if former.texts = append(former.texts, body); isStatus(w.cells[at], w.cells) {
 			body = formerPlainText(body, func(shown, address string) string { return serverOf(shown, address, statusMentions(w.cells)) })
 		}
-		former.texts = append(former.texts, withWarning(first(warningField), body))
+		former.texts = append(former.texts, formerWarned(first(warningField), body))
 		break
 	}
 	return former
+}
+
+// formerWarned keeps a warning even if there is no text.
+func formerWarned(warning, body string) string {
+	if warning == "" {
+		return body
+	}
+	return "CW: " + warning + "\n\n" + body
 }
 
 // formerPlainText breaks lines only where a block ends, and adds to each link what afterLink says.

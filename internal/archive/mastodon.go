@@ -88,8 +88,8 @@ func (r *reader) fromNote(note, activity []cell) draft {
 		edited: get("updated"), origin: get("id"),
 	}
 	d.former = reading{time: d.time, texts: []string{
-		withWarning(warning, formerPlainText(content, func(_, _ string) string { return "" })),
-		withWarning(warning, formerPlainText(content, func(shown, address string) string { return serverOf(shown, address, mentions) })),
+		formerWarned(warning, formerPlainText(content, func(_, _ string) string { return "" })),
+		formerWarned(warning, formerPlainText(content, func(shown, address string) string { return serverOf(shown, address, mentions) })),
 	}}
 	if r.actor.optedOut {
 		d.caution = optedOutOfSearch

@@ -53,7 +53,7 @@ func (r *reader) fromNostr(event []cell) draft {
 			d.leftOut = NotPublic
 		case name == "content-warning":
 			d.text = warned(value, content)
-			d.former.texts = append(d.former.texts, withWarning(value, content))
+			d.former.texts = append(d.former.texts, formerWarned(value, content))
 		case name == "e" && kind == nostrDeletion:
 			d.withdraws = append(d.withdraws, own(value))
 		case name == "relay" && value == "ALL_RELAYS" && kind == nostrVanish:

@@ -42,7 +42,9 @@ func (v verdicts) checkInModule(t *testing.T) (caught float64) {
 		import { json } from "node:stream/consumers";
 		import { matcher } from "../../js/matching.mjs";
 		const cases = await json(process.stdin);
-		console.log(JSON.stringify(cases.map(({ query, ...post }) => matcher(query)({ ...post, labels: [] }))));`)
+		const bearers = new Map([["ana", { keys: [""], areAll: true }], ["bob", { keys: ["b0"], areAll: true }]]);
+		const passes = ({ query, ...post }) => matcher(query)({ ...post, labels: [] }, bearers);
+		console.log(JSON.stringify(cases.map(passes)));`)
 	node.Stdin, node.Stderr = bytes.NewReader(input), t.Output()
 	output, _ := node.Output() // it then gives no JSON
 	var passes []bool
@@ -134,12 +136,61 @@ func TestTheJavaScriptModulePassesTheMatchesOfOddQueries(t *testing.T) {
 	slices.DeleteFunc(v, func(c verdict) bool { return !c.matches }).checkInModule(t)
 }
 
-// Only the author's profile could tell, which the gateway can withhold.
-func TestKnownBugTheJavaScriptModuleTakesUsernamesOnTrust(t *testing.T) {
-	caught := verdicts{{Query: "from:@ana", Text: "by somebody else"}}.checkInModule(t)
+func TestTheJavaScriptModuleTakesNoUsernameOnTrust(t *testing.T) {
+	v := verdicts{
+		{Query: "from:@ana", Author: "b0"}, {Query: "storm -from:@bob", Text: "storm", Author: "b0"},
+		{Query: "from:@unasked"}, {Query: "storm -from:@unasked", Text: "storm"},
+	}
+	if v.checkInModule(t) < 1 {
+		t.Error("a post passes without its author's profile")
+	}
+}
+
+func TestTheJavaScriptModuleChecksExclusionsOrderAndSignsInAnyScript(t *testing.T) {
+	words := strings.Fields("Straße café Йод σεισμός שָׁלוֹם مدرسة भूकंप 地震 カメラ 지진 น้ำ won't 1,5 🌧 👩‍🚀 🇫🇷")
+	var v verdicts
+	for i, word := range words {
+		for _, around := range []string{"%s", "«%s»", "a, %s…", "a/%s", "#%s!", "%s's"} {
+			post := "storm " + fmt.Sprintf(around, word)
+			v.add("storm -"+strings.ToUpper(word), post, 1)
+			v.add("storm -#"+word, "storm #"+word, 1)
+		}
+		if next := words[(i+1)%len(words)]; i < 11 {
+			v.add(`"`+word+" "+next+`"`, next+" "+word, 1)
+			v.add(`storm -"`+word+" "+next+`"`, "storm "+word+", "+next, 1)
+			v.add("#"+word, word, 1)
+		}
+	}
+	for _, signed := range []string{"@ana", "$cat", "c++", "f#", "example.org"} {
+		v.add(signed, "ana cat c f example org", 1)
+		v.add("storm -"+signed, "storm "+signed+"!", 1)
+	}
+	if caught := v.checkInModule(t); caught != 1 {
+		t.Errorf("it rejects %.3f of the false results", caught)
+	}
+}
+
+func TestTheJavaScriptModuleExcludesNoMoreThanAPeer(t *testing.T) {
+	var v verdicts
+	for _, c := range matchCases {
+		for _, query := range slices.Concat(c.finds, c.misses) {
+			v.add("zebra -"+query, "zebra "+c.post, 1)
+		}
+	}
+	for _, c := range kindCases {
+		for _, post := range slices.Concat(c.finds, c.misses) {
+			v.add("zebra -"+c.query, "zebra "+post, 1)
+		}
+	}
+	t.Logf("it rejects %.3f of the false results", v.checkInModule(t))
+}
+
+// The module has no list of a word's other spellings, so it cannot tell what is none of them.
+func TestKnownBugTheJavaScriptModuleTakesPartOfAWordOutsideTheLatinAlphabet(t *testing.T) {
+	caught := verdicts{{Query: "كتب", Text: "مكتبة"}}.checkInModule(t)
 	knownbug.Always(t, func() error {
 		if caught < 1 {
-			return errors.New("anybody's post passes for Ana's")
+			return errors.New("a longer word passes")
 		}
 		return nil
 	})
