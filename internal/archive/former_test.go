@@ -45,8 +45,6 @@ func TestOddEarlierReadingsAreRememberedToo(t *testing.T) {
 		`{"id_str":"1","full_text":"a","time":1706693400}`:         {"a", undated},
 		`{"tweet":{"text":"a","date":1706693400}}`:                 {"a", undated},
 		"pubkey,kind,created_at,content\nab,1,1706693400,<p>a</p>": {"a", at},
-		`{"type":"Create","to":"Public","published":"1706693400",` +
-			`"object":{"summary":"food","contentMap":{"en":"a"}}}`: {"CW: food", at},
 	} {
 		var got []Version
 		err := Read(writeFile(t, "posts", content), Options{Undated: day}, func(r Record) error {

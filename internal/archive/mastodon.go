@@ -89,7 +89,9 @@ func (r *reader) fromNote(note, activity []cell) draft {
 	}
 	d.former = reading{time: d.time, texts: []string{
 		formerWarned(warning, formerPlainText(content, func(_, _ string) string { return "" })),
-		formerWarned(warning, formerPlainText(content, func(shown, address string) string { return serverOf(shown, address, mentions) })),
+		formerWarned(warning, formerPlainText(content, func(shown, address string) string {
+			return serverOf(shown, address, mentions)
+		})),
 	}}
 	if r.actor.optedOut {
 		d.caution = optedOutOfSearch

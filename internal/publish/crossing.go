@@ -41,7 +41,7 @@ func (j *job) noteCrossing(r report) report {
 	return r
 }
 
-// Mended returns the fields of a version, with those that it has undone unknowingly put back, and whether there are any.
+// Mended returns the fields of a version, with any that it has undone unknowingly put back.
 // An app's edit that has crossed a removal stands, since the app signs only what it has asked for.
 func (p *Publisher) Mended(profile *posting.Record) (_ api.ProfileDraft, differs bool) {
 	noted, _ := p.undone.Load(profile.Author)
