@@ -1,15 +1,20 @@
-# A gateway's disk could fill for good
+# A gateway's disk and outbox could fill for good
 
 **Found by** a model's reading of the project's own documents.
 
-**How it showed.** By reading: once its 256 MiB were used every write got a 507, and the only remedy lost the pending ones.
+**How it showed.** Once its 256 MiB were used every write got a 507, and the only remedy lost the pending ones. And 1,024 posts that their own key's purge held kept every other write out.
 
-**Cause.** A receipt names five replicas for each term, and was kept for ever.
+**Cause.** Receipts, permits, notes about each key, profiles seen and held writes were all kept for ever.
 
-**Fix.** A write that finds the store full erases the older half of the receipts, and is tried again.
+**Fix.** A write that finds the store full erases the older half of the receipts, and is tried again. A key with no receipt, write or recheck left is erased too, and is then as new as on another gateway.
+Profiles go only once they outweigh the receipts. A write that finds the outbox full cancels the oldest unsent held one, which nobody could have confirmed there.
 
-**Cost.** The receipt of an old post then gets a 404 there.
+**Cost.** The receipt of an old post gets a 404. A key that is forgotten between `prepare` and its write must prepare again. A gateway that has forgotten its profiles no longer guards against older ones, which the module does for itself.
 
-**What is left.** Permits, request ids and the profiles seen are far smaller, but are still kept for good, since promises rest on them. A held post keeps its place until its app deletes it, though now within [its caller's share](bug-gateway-caller-starves-writes.md).
+**No fix for request ids.** A bounded store that takes any number of ids must confuse a used one with a new one, and then makes a second post or refuses a first. It refuses.
+They are kept to a million, computed to be about half of the disk, so they stop only the posts that bring another.
 
-**Test.** `TestAFullGatewayMakesRoom`. `TestKnownBugAFullGatewayKeepsEveryRequestID` shows what is left.
+**Also left.** A held post that has partly been sent keeps its place until its key deletes it.
+
+**Tests.** `TestAFullGatewayMakesRoom`, `TestStrangersKeysAndProfilesDoNotFillAGatewayForGood`, `TestAGatewayThatMakesRoomLosesNoPendingWriteAndDoublesNoPost`, `TestHeldPostsGiveUpTheirPlacesInAFullOutbox`.
+Expected to fail: `TestKnownBugAFullGatewayKeepsEveryRequestID`.

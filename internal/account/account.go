@@ -39,6 +39,7 @@ type Account struct {
 
 	keyring     *keyring
 	delegates   delegates
+	submitters  submitters
 	purges      purges
 	muted       mutedKeys
 	listReads   listReads
@@ -58,7 +59,7 @@ func Open(cfg Config) (*Account, error) {
 		return nil, err
 	}
 	a := &Account{
-		store: cfg.Store, rules: cfg.Rules, clock: cfg.Clock, keyring: keyring,
+		store: cfg.Store, rules: cfg.Rules, clock: cfg.Clock, keyring: keyring, submitters: newSubmitters(),
 		delegates:   delegates{store: cfg.Store, network: cfg.Rules.ID(), seed: cfg.PeerSeed},
 		listReads:   listReads{began: map[posting.Key]time.Time{}},
 		listChanges: listChanges{latest: map[posting.Key]*api.MuteListChange{}},

@@ -144,7 +144,12 @@ func (a *Account) compose(ctx context.Context, author posting.Signer, write api.
 }
 
 func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome, error) {
-	record, err := a.open(signed)
+	record, err := a.Verify(signed)
+	if err == nil {
+		a.submitters.add(record.Author, 1)
+		defer a.submitters.add(record.Author, -1)
+		err = a.keepPermit(record, signed)
+	}
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return api.Outcome{}, err
 	}
@@ -222,19 +227,21 @@ func (a *Account) HasTaken(record *posting.Record, requestID string) bool {
 	return noted != nil
 }
 
-// open verifies a signed write, and keeps the permit that comes with a key's first.
-func (a *Account) open(signed api.Prepared) (*posting.Record, error) {
-	record, err := a.Verify(signed)
-	if err != nil {
-		return nil, err
-	}
+// HasRequest reports whether a request id has made a post of this one's author.
+func (a *Account) HasRequest(post *posting.Record, requestID string) bool {
+	_, repeats, _ := a.publisher.Requested(post, publish.Origin{RequestID: requestID}) // the write reports a conflict
+	return repeats
+}
+
+// keepPermit keeps the one that comes with a key's first write.
+func (a *Account) keepPermit(record *posting.Record, signed api.Prepared) error {
 	delegate, permitted := a.delegates.of(record.Author)
 	if permitted {
-		return record, nil
+		return nil
 	}
 	permit := signed.Signatures[len(signed.Signatures)-1]
 	if !network.Verify(record.Author[:], delegate.PermitBytes(), permit) {
-		return nil, api.Errorf(api.ErrInvalid, "the key's permit for this peer is missing or badly signed; prepare the write here, and sign every message")
+		return api.Errorf(api.ErrInvalid, "the key's permit for this peer is missing or badly signed; prepare the write here, and sign every message")
 	}
-	return record, a.delegates.permit(record, permit)
+	return a.delegates.permit(record, permit)
 }

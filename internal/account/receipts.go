@@ -9,7 +9,6 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/store"
 )
 
 // Receipt returns the current receipt of a post made on this peer.
@@ -88,16 +87,4 @@ func (a *Account) updateReceipt(ctx context.Context, id posting.ID) (unchecked b
 
 func (a *Account) findPost(ctx context.Context, author posting.Key, id posting.ID) (found *posting.Record, sure bool) {
 	return a.reader.Find(ctx, shard.Author(author, shard.Posts), id)
-}
-
-// ForgetOldReceipts erases the older half of them. It is for a gateway, where they are most of the store.
-// A pending write has its own in the outbox.
-func (a *Account) ForgetOldReceipts() error {
-	return store.UpdateFromReserve(a.store, func(w store.Writer) (err error) {
-		ids := keysUnder(w, store.Receipts, nil) // an id begins with its date
-		for _, id := range ids[:(len(ids)+1)/2] {
-			err = errors.Join(err, w.Delete(store.Receipts, id))
-		}
-		return err
-	})
 }

@@ -32,8 +32,11 @@ type Peer interface {
 	Verify(signed api.Prepared) (*posting.Record, error)
 	// HasTaken reports whether such a write, or its request, is known to be pending or made.
 	HasTaken(record *posting.Record, requestID string) bool
-	// ForgetOldReceipts frees disk, and loses no pending write.
-	ForgetOldReceipts() error
+	// HasRequest reports whether a request id has made a post of this one's author. RequestIDs counts all such.
+	HasRequest(post *posting.Record, requestID string) bool
+	RequestIDs() int
+	// MakeRoom frees disk, and loses no pending write.
+	MakeRoom() error
 }
 
 // Status is all that a gateway says about itself.

@@ -23,12 +23,14 @@ type thrifty struct {
 	Peer
 	callers               *callers
 	backlogs              backlogs
+	room                  room
 	preparing, suggesting *semaphore.Weighted
 }
 
 func newThrifty(peer Peer, callers *callers) thrifty {
 	return thrifty{
-		peer, callers, newBacklogs(peer), semaphore.NewWeighted(maxPreparing), semaphore.NewWeighted(maxSuggesting),
+		peer, callers, newBacklogs(peer), newRoom(peer),
+		semaphore.NewWeighted(maxPreparing), semaphore.NewWeighted(maxSuggesting),
 	}
 }
 
@@ -72,9 +74,5 @@ func (t thrifty) Submit(ctx context.Context, signed api.Prepared) (api.Outcome, 
 		return api.Outcome{}, err
 	}
 	defer done()
-	outcome, err := t.Peer.Submit(ctx, signed)
-	if errors.Is(err, api.ErrDiskFull) && t.ForgetOldReceipts() == nil {
-		return t.Peer.Submit(ctx, signed)
-	}
-	return outcome, err
+	return t.room.submit(ctx, signed, record)
 }

@@ -92,14 +92,14 @@ func TestAFullGatewayMakesRoom(t *testing.T) {
 	world.InWorld(t, 5, 100, func(_ *testing.T, w *world.World) { postOnSmallStore(w, 20) })
 }
 
-// Permits and the profiles that it has seen stay too.
+// To forget one would let its repeat make a second post.
 func TestKnownBugAFullGatewayKeepsEveryRequestID(t *testing.T) {
 	world.InWorld(t, 5, 100, func(t *testing.T, w *world.World) {
 		const posts = 20
 		small := postOnSmallStore(w, posts)
 		knownbug.Always(t, func() error {
 			if store.Peek(small, func(tx store.Reader) int { return entries(tx, store.Meta, metakey.RequestPrefix) }) == posts {
-				return errors.New("none is forgotten, so enough of them fill the store for good")
+				return errors.New("none is forgotten, so a million of them leave no room for another")
 			}
 			return nil
 		})

@@ -134,16 +134,33 @@ func eraseCheck(w store.Writer, id posting.ID) error {
 	return errors.Join(w.Delete(store.Meta, checkKey(id)), w.Delete(store.Meta, c.appointment(id).key()))
 }
 
+func eachChecked(tx store.Reader, visit func(*posting.Record)) {
+	tx.Ascend(store.Meta, checkKey(posting.ID{}), checkKey(posting.LastAt(1<<64-1)), func(_, value []byte) bool {
+		var c check
+		_ = cbor.Unmarshal(value, &c) // or its record does not parse
+		if record, err := posting.Parse(c.Record); err == nil {
+			visit(record)
+		}
+		return true
+	})
+}
+
+// AddAuthorsWithWork adds those for whom this peer may yet claim a slot: for a task, or to mend a saved record.
+func AddAuthorsWithWork(tx store.Reader, authors map[posting.Key]bool) {
+	eachChecked(tx, func(record *posting.Record) { authors[record.Author] = true })
+	tasksOf(tx, nil, func(_ []byte, _ task, record *posting.Record) bool {
+		authors[record.Author] = true
+		return true
+	})
+}
+
 // ForgetChecks erases those of an author's records, as part of an update.
 func ForgetChecks(w store.Writer, author posting.Key) (err error) {
 	var ids []posting.ID
-	w.Ascend(store.Meta, checkKey(posting.ID{}), checkKey(posting.LastAt(1<<64-1)), func(_, value []byte) bool {
-		var c check
-		_ = cbor.Unmarshal(value, &c) // or its record does not parse
-		if record, err := posting.Parse(c.Record); err == nil && record.Author == author {
+	eachChecked(w, func(record *posting.Record) {
+		if record.Author == author {
 			ids = append(ids, record.ID)
 		}
-		return true
 	})
 	for _, id := range ids {
 		err = errors.Join(err, eraseCheck(w, id))

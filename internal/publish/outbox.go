@@ -16,6 +16,21 @@ const maxJobs = 1024
 
 var errClosed = api.Errorf(api.ErrUnavailable, "the peer is stopping")
 
+// ErrOutboxFull refuses a new write.
+var ErrOutboxFull = api.Errorf(api.ErrUnavailable,
+	"%d writes are waiting for the network; try again later, or cancel some", maxJobs)
+
+// AuthorsUnderWay returns those of the writes in progress.
+func (p *Publisher) AuthorsUnderWay() map[posting.Key]bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	authors := map[posting.Key]bool{}
+	for _, j := range p.jobs {
+		authors[j.record.Author] = true
+	}
+	return authors
+}
+
 // submit starts a write, or returns the job that is already at it. alongside is written with it, if it is kept.
 func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongside func(store.Writer) error) (*job, error) {
 	key, now := taskKey(record.ID, record.Sum), p.Verifier.Now()
@@ -36,7 +51,7 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 	case p.closed:
 		return nil, errClosed
 	case len(p.jobs) >= maxJobs && !origin.unbounded:
-		return nil, api.Errorf(api.ErrUnavailable, "%d writes are waiting for the network; try again later, or cancel some", len(p.jobs))
+		return nil, ErrOutboxFull
 	}
 	period, overCount := wire.PeriodAt(now, p.Rules.Period), false
 	switch t.Accepted, t.Doubt = now.UnixMicro(), p.Clock.Doubt(); {
