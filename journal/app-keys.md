@@ -31,3 +31,4 @@ The nonce is signed, and a key that has the work itself may not use one. Otherwi
 | **One permit for each key and peer** | Kept. A claim grows by 106 bytes and one signature check. The outbox does not know the difference. |
 
 A permit has no end. One that lapsed would strand a write that is never to be refused, and the peer is the member's own device, which would otherwise hold the secret itself.
+A gateway is not, so a permit now [loses half of its worth](bug-old-permit-keeps-posts-out.md).

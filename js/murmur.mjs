@@ -34,6 +34,8 @@ import {
  */
 const clockSlackMs = 60 * 60 * 1000;
 
+const weekMs = 7 * 24 * 60 * 60 * 1000;
+
 /** A gateway sends something on a stream every 15 s, and takes up to 20 s to prepare a write. */
 const silenceMs = 35_000;
 
@@ -342,10 +344,14 @@ export class Gateway {
     return { outcome: await this.#send("/v1/writes", { ...prepared, signatures }), signed, record };
   }
 
-  /** @param {Uint8Array} message */
+  /**
+   * The first ten bits of the delegate's key give the permit's week, which must be within one of the present.
+   * @param {Uint8Array} message
+   */
   #isPermit(message) {
     const { author, body } = this.#read(message, kinds.permit);
-    return author === this.key && body.length === 32;
+    const weeksAhead = (((body[0] << 8) | body[1]) >> 6) - Math.floor(Date.now() / weekMs);
+    return author === this.key && body.length === 32 && ((weeksAhead + 1) & 1023) <= 2;
   }
 
   /**

@@ -156,6 +156,20 @@ test("nothing is signed but what was asked for", async (t) => {
   assert.equal(signing.mock.callCount(), 0);
 });
 
+test("no permit is signed for another week", async (t) => {
+  const newcomer = await connect(url, { keys: await newKeys() });
+  const signing = t.mock.method(crypto.subtle, "sign");
+  lying(
+    changing(({ messages }) => {
+      const bytes = Buffer.from(messages[1], "base64");
+      bytes[bytes.length - 32]++;
+      messages[1] = bytes.toString("base64");
+    }),
+  );
+  await assert.rejects(newcomer.publish({ text: "hello" }), { code: "forged" });
+  assert.equal(signing.mock.callCount(), 0);
+});
+
 test("no profile is signed that is dated long ago, or below one that was seen", async (t) => {
   const cy = await connect(url, { keys: await newKeys() });
   const { version } = await cy.setProfile({ username: "cy" });

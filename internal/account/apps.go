@@ -3,10 +3,6 @@ package account
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -16,39 +12,6 @@ import (
 	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/store"
 )
-
-// delegates are the keys with which this peer claims slots for apps that hold their own. Each derives from the
-// peer's seed and the app's key, so the store needs only "app/" | the app's key → nonce (8) | permit (64).
-type delegates struct {
-	store   store.Store
-	network [16]byte
-	seed    []byte
-}
-
-func permitKey(app posting.Key) []byte { return append([]byte(metakey.PermitPrefix), app[:]...) }
-
-// of returns the delegate for an app's key, and whether the app has given it a permit.
-func (d delegates) of(app posting.Key) (delegate posting.Signer, permitted bool) {
-	principal := &posting.Principal{Key: app}
-	held, _ := store.Get(d.store, store.Meta, permitKey(app)) // a failed store also fails the write
-	if len(held) == 8+ed25519.SignatureSize {
-		principal.Nonce, principal.Permit = binary.BigEndian.Uint64(held), held[8:]
-	}
-	seed := hmac.New(sha256.New, d.seed)
-	seed.Write(permitKey(app))
-	return posting.Signer{Network: d.network, Secret: ed25519.NewKeyFromSeed(seed.Sum(nil)), For: principal}, principal.Permit != nil
-}
-
-// permit keeps the permit that came with a record. A full disk must not stop one that takes something back.
-func (d delegates) permit(record *posting.Record, permit []byte) error {
-	put := func(w store.Writer) error {
-		return w.Put(store.Meta, permitKey(record.Author), append(binary.BigEndian.AppendUint64(nil, record.Nonce), permit...))
-	}
-	if record.Kind == posting.Tombstone || record.IsRemoval() {
-		return store.UpdateFromReserve(d.store, put)
-	}
-	return d.store.Update(put)
-}
 
 // claimant returns what claims an author's slots here: the author's own secret, or a delegate.
 func (a *Account) claimant(author posting.Key) (posting.Signer, bool) {
@@ -101,12 +64,13 @@ func (a *Account) Prepare(ctx context.Context, write api.Write) (prepared api.Pr
 			prepared.Base = new(known.newest().Version)
 		}
 	}
-	record, err := a.compose(ctx, delegate, write, known)
+	record, err := a.compose(ctx, a.delegates.composer(delegate.For), write, known)
 	if err != nil {
 		return prepared, Explained(err)
 	}
-	if prepared.Messages = [][]byte{record.Signed(delegate.Network)}; !permitted {
-		prepared.Messages = append(prepared.Messages, delegate.PermitBytes())
+	prepared.Messages = [][]byte{record.Signed(delegate.Network)}
+	if week := posting.WeekAt(a.clock.Now()); !permitted || delegate.PermitWeek() != week {
+		prepared.Messages = append(prepared.Messages, a.delegates.forWeek(key, week).PermitBytes())
 	}
 	if write.Post != nil {
 		prepared.RequestID = write.Post.RequestID
@@ -233,15 +197,20 @@ func (a *Account) HasRequest(post *posting.Record, requestID string) bool {
 	return repeats
 }
 
-// keepPermit keeps the one that comes with a key's first write.
+// keepPermit keeps the one that comes with a key's first write of a week.
 func (a *Account) keepPermit(record *posting.Record, signed api.Prepared) error {
-	delegate, permitted := a.delegates.of(record.Author)
-	if permitted {
+	held, permitted := a.delegates.of(record.Author)
+	if permitted && held.PermitWeek() == posting.WeekAt(a.clock.Now()) {
 		return nil
 	}
-	permit := signed.Signatures[len(signed.Signatures)-1]
-	if !network.Verify(record.Author[:], delegate.PermitBytes(), permit) {
-		return api.Errorf(api.ErrInvalid, "the key's permit for this peer is missing or badly signed; prepare the write here, and sign every message")
+	last := len(signed.Messages) - 1
+	offered, ok := a.delegates.offered(record.Author, signed.Messages[last], signed.Signatures[last])
+	switch {
+	case !permitted && !ok:
+		return api.Errorf(api.ErrInvalid,
+			"the key's permit for this peer is missing or badly signed; prepare the write here, and sign every message")
+	case !permitted, ok && offered.PermitWeek() == posting.WeekAt(a.clock.Now()):
+		return a.delegates.permit(record, offered)
 	}
-	return a.delegates.permit(record, permit)
+	return nil
 }

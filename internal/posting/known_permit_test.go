@@ -7,7 +7,7 @@ import (
 	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
-// A permit names no time, and no record takes it back.
+// A lapsed permit keeps half of the slots, or a write that has been pending for weeks would never be saved.
 func TestKnownBugAPermitNeverEnds(t *testing.T) {
 	delegate, later := bobForAlice(), noon.AddDate(10, 0, 0)
 	verifier := verifierAt(later)
@@ -15,7 +15,7 @@ func TestKnownBugAPermitNeverEnds(t *testing.T) {
 	claim := must(delegate.Claim(Slot{Period: uint64(later.Unix() / 60)}, Sum{}))
 	knownbug.Always(t, func() error {
 		if verifier.Verify(claim) == nil {
-			return errors.New("a gateway can claim an app's slots ten years after it was used")
+			return errors.New("a gateway can claim half of an app's slots ten years after it was used")
 		}
 		return nil
 	})

@@ -20,3 +20,13 @@ func (g *gate) ration(author posting.Key, period uint64, role Role) uint32 {
 	}
 	return uint32(g.r.Rules.Rate)
 }
+
+// rationFor is ration for a claim. A lapsed permit keeps half of the slots, so that its pending writes
+// are still saved, and whoever has it can no longer keep the author's posts out.
+func (g *gate) rationFor(claim *posting.Record, role Role) uint32 {
+	ration := g.ration(claim.Author, claim.ID.Slot().Period, role)
+	if claim.HasLapsedPermit(g.r.Clock.Now()) {
+		return ration - ration/2
+	}
+	return ration
+}
