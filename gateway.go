@@ -3,8 +3,10 @@ package murmur
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -12,10 +14,12 @@ import (
 	"sync"
 
 	"github.com/murmur-search/murmur/internal/gateway"
+	"github.com/murmur-search/murmur/internal/httpapi"
 )
 
 const (
-	gatewayFolder = "gateway"
+	gatewayFolder    = "gateway"
+	gatewayTokenFile = "gateway-token"
 	// gatewayDiskBytes bounds what strangers' permits, receipts and pending writes take.
 	gatewayDiskBytes = 256 << 20
 )
@@ -45,7 +49,12 @@ func (cfg Config) gatewaySites() (gateway.Sites, error) {
 
 // startGateway gives strangers a second peer, with a key, a store and an outbox of its own.
 // So no mistake in a route can reach the host's identities, mutes or writes.
-func (p *Peer) startGateway(ctx context.Context, host Config, listener net.Listener) error {
+func (p *Peer) startGateway(ctx context.Context, host Config, listener net.Listener) (err error) {
+	if p.node.Rules().Closed {
+		if p.gatewayToken, err = loadGatewayToken(host.Dir); err != nil {
+			return fmt.Errorf("the gateway's token: %w", err)
+		}
+	}
 	log := cmp.Or(host.Log, slog.New(slog.DiscardHandler)).With("part", "gateway")
 	guests, err := start(ctx, Config{
 		Dir: filepath.Join(host.Dir, gatewayFolder), Listen: netip.AddrPortFrom(p.Addr().Addr(), 0).String(),
@@ -55,11 +64,8 @@ func (p *Peer) startGateway(ctx context.Context, host Config, listener net.Liste
 		return fmt.Errorf("the gateway: %w", err)
 	}
 	sites, _ := host.gatewaySites() // listenForGateway has checked them
-	if p.node.Rules().Closed {
-		log.Warn("any program that the gateway answers can read and write in this closed network", "gateway", listener.Addr())
-	} else {
-		sites.Any = len(host.GatewayOrigins)+len(host.GatewayHosts) == 0
-	}
+	sites.Token = p.gatewayToken
+	sites.Any = !p.node.Rules().Closed && len(host.GatewayOrigins)+len(host.GatewayHosts) == 0
 	server := gateway.Serve(listener, guests.node, sites, log)
 	p.gatewayAddr = listener.Addr().(*net.TCPAddr).AddrPort()
 	p.closeGateway = sync.OnceValue(func() error { return errors.Join(server.Close(), guests.Close()) })
@@ -68,3 +74,15 @@ func (p *Peer) startGateway(ctx context.Context, host Config, listener net.Liste
 
 // GatewayAddr is where Config.Gateway is served, and otherwise not valid.
 func (p *Peer) GatewayAddr() netip.AddrPort { return p.gatewayAddr }
+
+// GatewayToken is the path of a closed network's gateway, whose URL is http://HOST:PORT/TOKEN. It is otherwise empty.
+func (p *Peer) GatewayToken() string { return p.gatewayToken }
+
+func loadGatewayToken(dir string) (string, error) {
+	token, err := httpapi.ReadLine(dir, gatewayTokenFile)
+	if token != "" || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return token, err
+	}
+	token = rand.Text()
+	return token, httpapi.WriteLine(dir, gatewayTokenFile, token)
+}

@@ -53,6 +53,7 @@ type Config struct {
 	// Without it, a storing peer that the internet sees behind a router asks that to map its port.
 	Advertise string
 	// Gateway, if set, is the TCP HOST:PORT at which anyone, such as a browser, may read and send writes that they sign.
+	// In a closed network they need the peer's GatewayToken.
 	Gateway string
 	// GatewayOrigins, such as "https://app.example", are the only web pages that a closed network's gateway answers.
 	// GatewayHosts are the names and addresses under which it does, besides Gateway's own and, on this machine, localhost.
@@ -86,6 +87,7 @@ type Peer struct {
 	node *node.Node
 
 	gatewayAddr  netip.AddrPort
+	gatewayToken string
 	closeGateway func() error
 }
 

@@ -11,6 +11,6 @@
 
 **Cost.** Operators of closed networks must add `--gateway-origin`, and perhaps `--gateway-host`.
 
-**What is left.** A gateway still has no login. A program that reaches it under a named host is answered.
+**What was left.** A program that reached it under a named host was answered, until it [needed a token](bug-closed-gateway-answers-strangers.md).
 
 **Test.** `TestAClosedNetworksGatewayAnswersOnlyTheSitesThatAreNamed` and `TestAnotherMachineIsAnsweredOnlyUnderANamedHost`. `TestTheExampleAppShowsAThreadThroughAGateway` uses named origins in a browser.

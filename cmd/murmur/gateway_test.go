@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,9 +20,10 @@ import (
 	"github.com/murmur-search/murmur/internal/httpapi"
 )
 
-// awaitGateway returns a client that has no token, once the gateway of a running peer is ready.
+// awaitGateway returns a client once the gateway of a running peer is ready.
 func (u user) awaitGateway() *httpapi.Client {
-	client := httpapi.NewClient(readFile(u.t, u.dir, "gateway-address"), "")
+	token, _ := httpapi.ReadLine(u.dir, "gateway-token") // an open network has none
+	client := httpapi.NewClient(path.Join(readFile(u.t, u.dir, "gateway-address"), token), "")
 	u.t.Cleanup(client.Close)
 	eventually(u.t, "the gateway is ready", func() bool {
 		status, _ := client.Status(u.t.Context())
@@ -100,7 +102,7 @@ func TestAFoundersGatewayJoinsAClosedNetworkAndOutlastsAMove(t *testing.T) {
 	host := newUser(t, t.TempDir())
 	flags := []string{"--closed", "--work", "0", "--gateway", "127.0.0.1:0"}
 	node := host.startNode(flags...)
-	taken := host.awaitGateway().Address()
+	taken := path.Dir(host.awaitGateway().Address())
 	newUser(t, t.TempDir()).run(1, "another address with --gateway", onLoopback("--gateway", taken)...)
 	newUser(t, t.TempDir()).run(2, "--gateway must be", onLoopback("--gateway", "")...)
 	stopCleanly(t, node, syscall.SIGTERM)
@@ -147,4 +149,24 @@ func TestAClosedNetworksGatewayAnswersOnlyTheSitesThatAreNamed(t *testing.T) {
 	expect(http.StatusForbidden, "Origin", "https://app.example:8443")
 	expect(http.StatusForbidden, "Origin", "null")
 	expect(http.StatusForbidden, "Host", "rebound.example")
+}
+
+func TestAClosedNetworksGatewayAnswersOnlyUnderItsToken(t *testing.T) {
+	t.Parallel()
+	host := newUser(t, t.TempDir())
+	flags := []string{"--closed", "--work", "0", "--gateway", "127.0.0.1:0"}
+	node := host.startNode(flags...)
+	token := path.Base(host.awaitGateway().Address())
+	stopCleanly(t, node, syscall.SIGTERM)
+	host.startNode(flags...)
+	address := path.Dir(host.awaitGateway().Address())
+	for given, want := range map[string]error{
+		token: nil, "": api.ErrForbidden, token[1:]: api.ErrForbidden, token + "A": api.ErrForbidden,
+	} {
+		caller := httpapi.NewClient(path.Join(address, given), "")
+		if _, err := caller.Search(t.Context(), api.Request{Query: "storm"}); !errors.Is(err, want) {
+			t.Errorf("under %q: %v", given, err)
+		}
+		caller.Close()
+	}
 }

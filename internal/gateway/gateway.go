@@ -1,4 +1,4 @@
-// Package gateway serves a peer's reads and app-signed writes to callers that have no token, such as browsers.
+// Package gateway serves a peer's reads and app-signed writes to callers that run no peer, such as browsers.
 //
 // It is meant for a peer of its own, which has no identities and no mutes to give away.
 package gateway
@@ -97,10 +97,10 @@ func handler(streams context.Context, peer Peer, sites Sites, log *slog.Logger) 
 	callers, routes := newCallers(sites.Proxies), map[string]httpapi.Route{"GET /v1/status": status}
 	config := httpapi.Config{Peer: newThrifty(peer, callers), Routes: routes, Log: log}
 	public := withCaller(sites.Proxies, httpapi.Public(streams, config, callers.admit))
-	return forSites(sites, sites.Proxies.warnOfOthers(log, public))
+	return forSites(sites, underToken(sites.Token, sites.Proxies.warnOfOthers(log, public)))
 }
 
-// forSites refuses all others, and is all of CORS for an API that has neither cookies nor tokens.
+// forSites refuses all others, and is all of CORS for an API that needs neither cookies nor headers.
 func forSites(sites Sites, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := sites.check(r); err != nil {

@@ -15,6 +15,8 @@ import (
 type Sites struct {
 	// Proxies stand in front of the gateway.
 	Proxies Proxies
+	// Token, if set, begins every path.
+	Token string
 	// Any lets every page in, under any name.
 	Any            bool
 	origins, hosts []string

@@ -32,7 +32,7 @@ func startGateway(t *testing.T, sites ...string) string {
 		invitation, _ := peer.Invite(t.Context()) // a storing peer can always name itself
 		config.Join = []string{invitation.Text}
 	}
-	return fmt.Sprint("http://", peer.GatewayAddr())
+	return fmt.Sprint("http://", peer.GatewayAddr(), "/", peer.GatewayToken())
 }
 
 // serveChirp serves the example app from an origin of its own, which thus has a key of its own.
