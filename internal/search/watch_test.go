@@ -1,7 +1,6 @@
 package search
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 )
@@ -170,8 +168,37 @@ func TestACrowdOfFollowersReadsOnlyFirstPages(t *testing.T) {
 	s.expect(20, "91-91")
 	s.post(150, 0, time.Millisecond)
 	s.expect(20, "142-241, skipped from ever to 240, current since 240")
-	if slices.ContainsFunc(s.quests, func(q quest) bool { return q.low != posting.ID{} || q.high != shard.Top() }) {
-		t.Error("it went past the relays")
+	for _, q := range s.quests {
+		isForStrays := slices.Contains(s.strays(), q.low) && slices.Contains(s.strays(), q.high)
+		if (q.low != posting.ID{} || q.high != shard.Top()) && !isForStrays {
+			t.Error("it went past the relays")
+		}
+	}
+}
+
+func TestACrowdOfFollowersSparesTheReplicas(t *testing.T) {
+	const seconds, spell = 240, 10
+	for _, followers := range []int{18, 150} {
+		var looks [seconds / spell]int
+		for i := range followers {
+			s := newStage(t)
+			s.began = posting.FirstAt(s.began.Order() + uint64(i*617))
+			s.find = func(q quest) finding {
+				f := s.answer(q)
+				f.relayed, f.relayCount = true, followers*2/3
+				looks[s.now.Sub(noon)/time.Second/spell] += btoi(q.high != shard.Top())
+				return f
+			}
+			s.post(1, time.Second, 0)
+			s.step()
+			s.post(api.MaxLimit+1, 0, time.Millisecond)
+			for range seconds - 1 {
+				s.step()
+			}
+		}
+		if most := slices.Max(looks[:]); most == 0 || most > 2*spell {
+			t.Errorf("in each %d s, %d followers ask the replicas so often: %v", spell, followers, looks)
+		}
 	}
 }
 
@@ -276,7 +303,7 @@ func TestAStreamThatFellBehindReportsTheDeletesOfWhatItGave(t *testing.T) {
 	s.expect(10, "deleted 2")
 }
 
-func TestKnownBugAStreamWithRelaysMissesTheDeletesOfOlderPosts(t *testing.T) {
+func TestAStreamWithRelaysReportsTheDeletesOfOlderPosts(t *testing.T) {
 	s := newStage(t)
 	s.relayed = true
 	for range 30 {
@@ -284,18 +311,27 @@ func TestKnownBugAStreamWithRelaysMissesTheDeletesOfOlderPosts(t *testing.T) {
 		s.step()
 	}
 	s.tombstones = append(s.tombstones, s.numbered(2))
-	reportsIt := func() error {
-		for range 60 {
-			if slices.ContainsFunc(s.step().events, func(e api.Event) bool { return e.Kind == api.EventDeleted }) {
-				return nil
-			}
+	for range 60 {
+		if slices.ContainsFunc(s.step().events, func(e api.Event) bool { return e.Kind == api.EventDeleted }) {
+			return
 		}
-		return errors.New("a minute has passed without the delete")
 	}
-	knownbug.Always(t, reportsIt)
-	s.relayed = false
-	if err := reportsIt(); err != nil {
-		t.Errorf("after the relays have gone, %v", err)
+	t.Error("a minute has passed without the delete")
+}
+
+func TestAStreamWhoseReadsDragOnSaysSoBeforeTheyEnd(t *testing.T) {
+	s := newStage(t)
+	s.expect(1000, "current since ever")
+	s.post(300, 0, time.Second/100)
+	began, silentFor := s.now, time.Hour
+	s.stalls = func() { silentFor = s.now.Sub(began) }
+	s.long = stride{less: api.MaxLimit - 25}
+	s.find = func(q quest) finding {
+		s.now = s.now.Add(5 * time.Second)
+		return s.answer(q)
+	}
+	if s.expect(1, "1-300, current since ever"); silentFor > 15*time.Second {
+		t.Errorf("it was silent for a turn of %v", s.now.Sub(began))
 	}
 }
 
