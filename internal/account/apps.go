@@ -3,10 +3,6 @@ package account
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -16,39 +12,6 @@ import (
 	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/store"
 )
-
-// delegates are the keys with which this peer claims slots for apps that hold their own. Each derives from the
-// peer's seed and the app's key, so the store needs only "app/" | the app's key → nonce (8) | permit (64).
-type delegates struct {
-	store   store.Store
-	network [16]byte
-	seed    []byte
-}
-
-func permitKey(app posting.Key) []byte { return append([]byte(metakey.PermitPrefix), app[:]...) }
-
-// of returns the delegate for an app's key, and whether the app has given it a permit.
-func (d delegates) of(app posting.Key) (delegate posting.Signer, permitted bool) {
-	principal := &posting.Principal{Key: app}
-	held, _ := store.Get(d.store, store.Meta, permitKey(app)) // a failed store also fails the write
-	if len(held) == 8+ed25519.SignatureSize {
-		principal.Nonce, principal.Permit = binary.BigEndian.Uint64(held), held[8:]
-	}
-	seed := hmac.New(sha256.New, d.seed)
-	seed.Write(permitKey(app))
-	return posting.Signer{Network: d.network, Secret: ed25519.NewKeyFromSeed(seed.Sum(nil)), For: principal}, principal.Permit != nil
-}
-
-// permit keeps the permit that came with a record. A full disk must not stop one that takes something back.
-func (d delegates) permit(record *posting.Record, permit []byte) error {
-	put := func(w store.Writer) error {
-		return w.Put(store.Meta, permitKey(record.Author), append(binary.BigEndian.AppendUint64(nil, record.Nonce), permit...))
-	}
-	if record.Kind == posting.Tombstone || record.IsRemoval() {
-		return store.UpdateFromReserve(d.store, put)
-	}
-	return d.store.Update(put)
-}
 
 // claimant returns what claims an author's slots here: the author's own secret, or a delegate.
 func (a *Account) claimant(author posting.Key) (posting.Signer, bool) {
@@ -101,12 +64,13 @@ func (a *Account) Prepare(ctx context.Context, write api.Write) (prepared api.Pr
 			prepared.Base = new(known.newest().Version)
 		}
 	}
-	record, err := a.compose(ctx, delegate, write, known)
+	record, err := a.compose(ctx, a.delegates.composer(delegate.For), write, known)
 	if err != nil {
 		return prepared, Explained(err)
 	}
-	if prepared.Messages = [][]byte{record.Signed(delegate.Network)}; !permitted {
-		prepared.Messages = append(prepared.Messages, delegate.PermitBytes())
+	prepared.Messages = [][]byte{record.Signed(delegate.Network)}
+	if week := posting.WeekAt(a.clock.Now()); !permitted || delegate.PermitWeek() != week {
+		prepared.Messages = append(prepared.Messages, a.delegates.forWeek(key, week).PermitBytes())
 	}
 	if write.Post != nil {
 		prepared.RequestID = write.Post.RequestID
@@ -144,7 +108,12 @@ func (a *Account) compose(ctx context.Context, author posting.Signer, write api.
 }
 
 func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome, error) {
-	record, err := a.open(signed)
+	record, err := a.Verify(signed)
+	if err == nil {
+		a.submitters.add(record.Author, 1)
+		defer a.submitters.add(record.Author, -1)
+		err = a.keepPermit(record, signed)
+	}
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return api.Outcome{}, err
 	}
@@ -222,19 +191,26 @@ func (a *Account) HasTaken(record *posting.Record, requestID string) bool {
 	return noted != nil
 }
 
-// open verifies a signed write, and keeps the permit that comes with a key's first.
-func (a *Account) open(signed api.Prepared) (*posting.Record, error) {
-	record, err := a.Verify(signed)
-	if err != nil {
-		return nil, err
+// HasRequest reports whether a request id has made a post of this one's author.
+func (a *Account) HasRequest(post *posting.Record, requestID string) bool {
+	_, repeats, _ := a.publisher.Requested(post, publish.Origin{RequestID: requestID}) // the write reports a conflict
+	return repeats
+}
+
+// keepPermit keeps the one that comes with a key's first write of a week.
+func (a *Account) keepPermit(record *posting.Record, signed api.Prepared) error {
+	held, permitted := a.delegates.of(record.Author)
+	if permitted && held.PermitWeek() == posting.WeekAt(a.clock.Now()) {
+		return nil
 	}
-	delegate, permitted := a.delegates.of(record.Author)
-	if permitted {
-		return record, nil
+	last := len(signed.Messages) - 1
+	offered, ok := a.delegates.offered(record.Author, signed.Messages[last], signed.Signatures[last])
+	switch {
+	case !permitted && !ok:
+		return api.Errorf(api.ErrInvalid,
+			"the key's permit for this peer is missing or badly signed; prepare the write here, and sign every message")
+	case !permitted, ok && offered.PermitWeek() == posting.WeekAt(a.clock.Now()):
+		return a.delegates.permit(record, offered)
 	}
-	permit := signed.Signatures[len(signed.Signatures)-1]
-	if !network.Verify(record.Author[:], delegate.PermitBytes(), permit) {
-		return nil, api.Errorf(api.ErrInvalid, "the key's permit for this peer is missing or badly signed; prepare the write here, and sign every message")
-	}
-	return record, a.delegates.permit(record, permit)
+	return nil
 }
