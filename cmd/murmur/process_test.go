@@ -288,6 +288,10 @@ func TestAnEarlierUpIsFoundAgainWhenALaterOneEnds(t *testing.T) {
 	first := u.startUp("--peers", "3", "--no-samples")
 	second := u.startUp("--peers", "3", "--no-samples")
 	u.run(0, second.URL, "page")
+	address, err := httpapi.ReadLine(first.Dir, httpapi.AddressFile)
+	check(t, err)
+	u.run(0, first.URL, "page", "--dir", first.Dir)
+	u.run(0, "", "status", "--dir", first.Dir, "--api", address)
 	stopCleanly(t, second.cmd, os.Interrupt)
 	u.awaitOutput(first.URL, "page")
 }

@@ -1,12 +1,10 @@
 package main
 
 import (
-	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
@@ -24,13 +22,10 @@ func TestAStartBesideAStoppingPeerSaysToWait(t *testing.T) {
 	stoppingPeer(t).run(1, "wait", onLoopback()...)
 }
 
-func TestKnownBugAStoppingPeerIsCalledAbsent(t *testing.T) {
+func TestAStoppingPeerIsNotCalledAbsent(t *testing.T) {
 	t.Parallel()
 	said, _ := stoppingPeer(t).command("status").CombinedOutput() // it fails in any case
-	knownbug.Always(t, func() error {
-		if strings.Contains(string(said), "none is running") {
-			return errors.New("status says that no peer runs on a folder that one still holds")
-		}
-		return nil
-	})
+	if strings.Contains(string(said), "none is running") || !strings.Contains(string(said), "runs on") {
+		t.Errorf("of a folder that a peer still holds, status says: %s", said)
+	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/search"
 )
 
 // Only the latest change of a key's list of mutes may write. Each write holds a turn until it is in the outbox,
@@ -93,8 +94,8 @@ func inListChange[T any](
 	return write(context.WithoutCancel(ctx))
 }
 
-// ChangeMuteList carries out a local identity's change, and reads its list by search.
-func (a *Account) ChangeMuteList(ctx context.Context, id string, search api.Searcher) (api.MuteListReceipt, error) {
+// ChangeMuteList carries out a local identity's change, and reads its list with find.
+func (a *Account) ChangeMuteList(ctx context.Context, id string, find api.Searcher) (api.MuteListReceipt, error) {
 	done, err := a.publisher.TakeTurn(ctx, "list change "+id) // a retry may overtake its first request
 	if err != nil {
 		return api.MuteListReceipt{}, err
@@ -104,11 +105,25 @@ func (a *Account) ChangeMuteList(ctx context.Context, id string, search api.Sear
 	if err != nil {
 		return api.MuteListReceipt{}, err
 	}
-	receipt, err := change.Make(ctx, listWriter{a, change, search})
+	noted := change.Public || a.noteWithdrawal(ctx, change) == nil
+	receipt, err := change.Make(ctx, listWriter{a, change, find})
+	if err == nil && !noted {
+		return api.MuteListReceipt{}, errUnnoted
+	}
 	if err == nil && len(change.Unmuted) > 0 {
 		a.noteDelisted(change)
 	}
 	return receipt, err
+}
+
+var errUnnoted = api.Errorf(api.ErrUnavailable,
+	"the list's posts are being deleted, but the identity's other devices could not be told; withdraw it again")
+
+func (a *Account) noteWithdrawal(ctx context.Context, change *api.MuteListChange) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*(search.Deadline+a.reader.LinkGrace()))
+	defer cancel()
+	owner, _ := posting.ParseKey(change.Key) // this peer wrote it
+	return a.publisher.NoteWithdrawal(ctx, owner)
 }
 
 // noteDelisted keeps a change's unmutes out of the later ones, once all of its writes are saved or in the outbox.

@@ -81,6 +81,9 @@ func (a *Account) knownProfiles(ctx context.Context, key posting.Key) (known ver
 	reading, cancel := context.WithDeadline(ctx, publish.AskedAt(ctx).Add(profileReadTime))
 	defer cancel()
 	known.current, known.sure = a.findProfile(reading, key)
+	if !known.sure && a.reader.Seen(key) == nil {
+		a.reader.LearnProfile(key) // or a link that is too slow for that read would refuse every repeat too
+	}
 	// The outbox comes first, since a profile is seen before it leaves that.
 	known.public, known.unsent, err = a.publisher.PendingProfiles(key)
 	known.public = slices.DeleteFunc(append(known.public, known.current, a.reader.Seen(key)), func(r *posting.Record) bool { return r == nil })

@@ -12,6 +12,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/httpapi"
+	"github.com/murmur-search/murmur/internal/store"
 )
 
 const (
@@ -87,6 +88,10 @@ func peerAt(dir, address string) (peer *httpapi.Client, err error) {
 // probe returns a client for the peer on dir if it answers. A crash leaves its address behind.
 func probe(ctx context.Context, dir string) (*httpapi.Client, error) {
 	peer, err := httpapi.Dial(dir)
+	if httpapi.IsStopped(err) && store.IsHeld(filepath.Join(dir, "store.db")) {
+		return nil, api.Errorf(httpapi.ErrUnreachable, "the peer on %s has no API just now\n"+
+			"It is starting, or runs on after its signal until the others can spare it, or is part of an app", dir)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -112,15 +112,20 @@ func (f *upFlags) run(ctx context.Context, out, notes io.Writer) (err error) {
 	}
 	// This process serves the page, so that it outlives any peer that is killed from it.
 	own := network.Peers[0]
-	server, err := f.serve(dir, httpapi.Config{Peer: own.Client(), Routes: network.Routes()})
+	server, err := f.serve(f.config.Dir, httpapi.Config{Peer: own.Client(), Routes: network.Routes()})
 	if err != nil {
 		return err
 	}
-	err = f.print(out, upReport{server.Client().PageURL(), dir, f.config.Dir, f.config.Peers, own.Address(), float64(ready.Milliseconds())})
+	if err = server.Announce(dir); err == nil {
+		err = f.print(out, dir == f.config.Dir, upReport{
+			server.Client().PageURL(), f.config.Dir, f.config.Dir, f.config.Peers, own.Address(), float64(ready.Milliseconds()),
+		})
+	}
 	if err == nil {
 		stayFindable(ctx, dir, server)
 	}
 	fmt.Fprintln(notes, "Stopping.")
+	server.Retract(dir)
 	return errors.Join(err, server.Close())
 }
 
@@ -155,7 +160,7 @@ func stayFindable(ctx context.Context, dir string, server *httpapi.Server) {
 		case <-time.After(500 * time.Millisecond):
 		}
 		if _, err := httpapi.ReadLine(dir, httpapi.AddressFile); errors.Is(err, os.ErrNotExist) {
-			_ = server.Announce() // tried again at the next turn
+			_ = server.Announce(dir) // tried again at the next turn
 		}
 	}
 }
@@ -179,7 +184,7 @@ func (f *upFlags) prepareFolders(ctx context.Context) (dir string, cleanUp func(
 	return dir, func() { os.RemoveAll(f.config.Dir) }, err
 }
 
-func (f *upFlags) print(out io.Writer, report upReport) error {
+func (f *upFlags) print(out io.Writer, needsDir bool, report upReport) error {
 	if f.json {
 		return printJSON(out, report)
 	}
@@ -187,7 +192,7 @@ func (f *upFlags) print(out io.Writer, report upReport) error {
 	if builtByGoRun(f.config.Binary) {
 		program = "go run ./cmd/murmur"
 	}
-	if report.Dir == report.PeersDir {
+	if needsDir {
 		flags = fmt.Sprintf(" --dir %q", report.Dir)
 	}
 	_, err := fmt.Fprintf(out, `%d peers were ready in %.1f s. Their folders and logs are in %s

@@ -50,7 +50,7 @@ func Listen(dir, address string, config Config) (*Server, error) {
 	bound := Dialable(listener.Addr().(*net.TCPAddr).AddrPort())
 	config.Token = newToken()
 	s := &Server{client: NewClient(bound.String(), config.Token), dir: dir, done: make(chan struct{})}
-	if err := s.Announce(); err != nil {
+	if err := s.Announce(dir); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
 	config.Host = hostOf(address)
@@ -72,12 +72,19 @@ func Listen(dir, address string, config Config) (*Server, error) {
 	return s, nil
 }
 
-// Announce writes the token to the folder, and then the address, for which other programs wait.
-func (s *Server) Announce() error {
-	if err := WriteLine(s.dir, TokenFile, s.client.Token()); err != nil {
+// Announce writes the token to a folder, and then the address, for which other programs wait.
+func (s *Server) Announce(dir string) error {
+	if err := WriteLine(dir, TokenFile, s.client.Token()); err != nil {
 		return fmt.Errorf("API token: %w", err)
 	}
-	return WriteLine(s.dir, AddressFile, s.client.address)
+	return WriteLine(dir, AddressFile, s.client.address)
+}
+
+// Retract takes the address out of a folder, unless a later server has taken that over.
+func (s *Server) Retract(dir string) {
+	if address, _ := ReadLine(dir, AddressFile); address == s.client.address {
+		os.Remove(filepath.Join(dir, AddressFile))
+	}
 }
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
@@ -103,10 +110,7 @@ func (s *Server) Done() <-chan struct{} { return s.done }
 
 // Close ends live searches, gives other requests a moment to finish, and stops.
 func (s *Server) Close() error {
-	// A later server may have taken the folder over.
-	if address, _ := ReadLine(s.dir, AddressFile); address == s.client.address {
-		os.Remove(filepath.Join(s.dir, AddressFile))
-	}
+	s.Retract(s.dir)
 	s.client.Close()
 	s.stopStreams()
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -97,9 +98,30 @@ func (p *Publisher) heedRecalls(ctx context.Context, orphans []posting.ID) (sure
 				sure = sure && err == nil
 			}
 		}
+		sure = p.heedEarlyRecalls(ctx, author, orphans, recalls) == nil && sure
 		if p.deletePurged(ctx, author, unchecked, recalls) != nil || !whole || p.noteChecked(unchecked) != nil {
 			sure = false
 		}
 	}
 	return sure
+}
+
+// heedEarlyRecalls deletes the posts that have been signed anew, and whose first IDs another device cannot delete yet.
+func (p *Publisher) heedEarlyRecalls(
+	ctx context.Context, author posting.Key, orphans []posting.ID, recalls []*posting.Record,
+) (err error) {
+	signer, signs := p.secretOf(author)
+	for _, id := range orphans {
+		note := earlyRecallID(author, id)
+		isNoted := slices.ContainsFunc(recalls, func(r *posting.Record) bool { return r.ID == note })
+		if !signs || !isNoted || p.Current(id) == id {
+			continue
+		}
+		tombstone, failure := signer.Tombstone(id)
+		if failure == nil {
+			_, failure = p.deleteCurrent(ctx, tombstone)
+		}
+		err = cmp.Or(err, failure)
+	}
+	return err
 }

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -24,6 +25,33 @@ func (j *job) deliverRecall() error {
 		return err
 	}
 	return j.deliverAll([]*delivery{{term: shard.From(j.subject.Author, shard.Recalls)}}, j.subject, j.ticket)
+}
+
+// No replica takes a tombstone that is dated ahead, as is that of a post which a fast clock has dated. A note stands
+// in for its recall, so that the post's device can delete what it has signed in its place.
+
+func earlyRecallID(author posting.Key, post posting.ID) posting.ID {
+	return posting.NoteID(author, append([]byte("recall "), post[:]...))
+}
+
+func (j *job) needsEarlyRecall() bool {
+	id := j.subject.ID
+	if j.subject.Kind != posting.Tombstone || id.IsCutoff() || j.recalledEarly || j.isDuty() || j.knowsTerms() {
+		return false
+	}
+	_, signs := j.secretOf(j.subject.Author)
+	ahead := j.Clock.Confirmed() && id.Time().After(j.Verifier.Now().Add(posting.ClockSlack))
+	return signs && ahead && j.inOutbox.Load() && j.Shared(j.subject.Author)
+}
+
+func (j *job) recallEarly() error {
+	signer, _ := j.secretOf(j.subject.Author) // an identity stays while it is writing
+	note, err := signer.Tombstone(earlyRecallID(j.subject.Author, j.subject.ID))
+	if err = cmp.Or(err, j.noteRecalled()); err == nil {
+		err = j.SaveCutoff(j.ctx, note)
+	}
+	j.recalledEarly = err == nil
+	return err
 }
 
 func (j *job) noteRecalled() (err error) {

@@ -33,6 +33,20 @@ func (r *Reader) Profile(ctx context.Context, key posting.Key) (answer api.Answe
 	return answer, ctx.Err()
 }
 
+// LearnProfile reads a key's profile in the background, at the link's pace, so that it has been seen afterwards.
+// It does nothing while another such read is under way.
+func (r *Reader) LearnProfile(key posting.Key) {
+	if r.ctx.Err() != nil || r.learning.Swap(true) {
+		return
+	}
+	r.workers.Go(func() {
+		defer r.learning.Store(false)
+		if found, sure := r.Find(r.ctx, shard.Author(key, shard.People), posting.ID(key)); found != nil && sure {
+			_, _ = r.See([]*posting.Record{found}) // or else the next request tries again
+		}
+	})
+}
+
 func (r *Reader) profilesOf(records []*posting.Record) []api.Profile {
 	profiles := make([]api.Profile, len(records))
 	for i, p := range records {

@@ -58,6 +58,7 @@ type Reader struct {
 	// newlyMet counts the keys that have become familiar since the oldest were last looked for.
 	newlyMet   atomic.Int64
 	forgetting atomic.Bool
+	learning   atomic.Bool
 	unnamed    nameQueue
 	trends     trends
 

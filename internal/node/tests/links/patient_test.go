@@ -127,3 +127,17 @@ func TestKnownBugANewDeviceOnAFarLinkRefusesAnEdit(t *testing.T) {
 		})
 	})
 }
+
+func TestANewDeviceOnAFarLinkTakesAnEditThatIsRepeated(t *testing.T) {
+	InWorld(t, 8, 1000, func(_ *testing.T, w *World) {
+		key := Must(w.Peers[0].SetProfile(w.Ctx, api.ProfileDraft{Username: "ana"})).Key
+		laptop := w.LaptopOf(w.Peers[0])
+		laptop.Host.SetLink(simnet.Link{Delay: time.Second})
+		w.Eventually("the edit is taken", func() bool {
+			_, err := laptop.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("at sea")})
+			return err == nil
+		})
+		w.Drain(laptop)
+		w.ExpectProfile(key, "ana//at sea/")
+	})
+}

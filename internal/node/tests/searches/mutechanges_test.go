@@ -243,6 +243,36 @@ func TestAWithdrawalOnAnotherDeviceEndsAPublishingThatItHasSeen(t *testing.T) {
 	})
 }
 
+func TestAWithdrawalHoldsThePartsThatArePendingElsewhere(t *testing.T) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		refuses, phone := withoutNewPosts(w), w.Phone()
+		laptop := w.LaptopOf(phone)
+		mutePests(w, phone, 3)
+		for _, restarts := range []bool{false, true} {
+			refuses.Store(true)
+			if Must(phone.PublishMutes(w.Ctx, "", true)).State != api.Pending {
+				t.Fatal("the list is not pending")
+			}
+			Offline(phone, true)
+			time.Sleep(Due)
+			refuses.Store(false)
+			if Must(laptop.PublishMutes(w.Ctx, "", false)); restarts {
+				w.RestartOffline(phone, 0)
+			}
+			Offline(phone, false)
+			time.Sleep(time.Minute)
+			if got := publicMutes(w, phone); len(got) > 0 {
+				t.Fatalf("%d keys are public after the withdrawal", len(got))
+			}
+			Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByPurge)[0].ID))
+			if w.Drain(phone); len(publicMutes(w, phone)) != 3 {
+				t.Fatal("the confirmed part is not public")
+			}
+			Must(phone.PublishMutes(w.Ctx, "", false))
+		}
+	})
+}
+
 // withoutNewPosts keeps an author's shard from taking posts while the result is set.
 func withoutNewPosts(w *World) *atomic.Bool {
 	var refuses atomic.Bool

@@ -2,12 +2,10 @@ package writes_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -76,7 +74,7 @@ func TestARepeatFindsAPostThatWasSignedAnewBeforeItsIdentityWasRemoved(t *testin
 }
 
 // No replica takes a delete that is dated ahead, and only the phone knows the post's new id.
-func TestKnownBugADeleteElsewhereOfAFirstIDWaitsForItsDate(t *testing.T) {
+func TestADeleteElsewhereOfAFirstIDTakesEffectBeforeItsDate(t *testing.T) {
 	InWorld(t, 6, 100, func(t *testing.T, w *World) {
 		phone := w.Phone()
 		laptop := w.LaptopOf(phone)
@@ -86,12 +84,9 @@ func TestKnownBugADeleteElsewhereOfAFirstIDWaitsForItsDate(t *testing.T) {
 		Offline(phone, false)
 		Offline(laptop, false)
 		time.Sleep(2 * time.Minute)
-		knownbug.Always(t, func() error {
-			if shown := w.FindAll(w.Peers[1], "regret", 1); len(shown) > 0 {
-				return fmt.Errorf("%s still shows", shown[0])
-			}
-			return nil
-		})
+		if shown := w.FindAll(w.Peers[1], "regret", 1); len(shown) > 0 {
+			t.Errorf("%s still shows", shown[0])
+		}
 	})
 }
 
