@@ -40,5 +40,13 @@ func (t *Tally[T]) NeedsToConfirm() int {
 	return t.Needs()
 }
 
+// NeedsStandbys reports whether so many replicas have failed or lied that the others can confirm nothing.
+func (t *Tally[T]) NeedsStandbys() bool {
+	isLost := func(p *Respondent[T]) bool {
+		return p.isReplica() && p.Answer == nil && (!p.Waiting || t.Link.Distrusted(p.ID))
+	}
+	return ring.Replicas-Count(t.asked, isLost) < t.NeedsToConfirm()
+}
+
 // LookingUp reports whether more routes may come.
 func (t *Tally[T]) LookingUp() bool { return !t.lookupOver }

@@ -36,8 +36,9 @@ var update = flag.Bool("update", false, "rewrite the indented lines of the trans
 //	AT route CONTACT LIST started|stalls           it has started the read, and promises letters in 50 ms or 5 s
 //	AT routes                                      four contacts name the peers 1 to 7
 //	AT page LIST [empty] [doubt] [new] [mark] [more] [cut] [lags] [votes=LIST] [stale] [aged] [leads]
-//	AT busy LIST, AT declines LIST, AT wait
+//	AT busy LIST, AT declines LIST, AT forges LIST, AT wait
 //
+// A read with the word marked is of a shard that has marked a post, which another has given.
 // A page has what was asked for. One with more refers to a post that no other has, and one that is cut ends where it begins.
 func TestTranscripts(t *testing.T) {
 	for _, h := range hedges {
@@ -154,6 +155,10 @@ func (p *player) begin(typical time.Duration) {
 	}
 	s.relays, s.proofs = len(s.given) == 0, p.has("proofs")
 	s.relayed.noteHolders(s.home, p.list("held"))
+	if p.has("marked") {
+		pool.add(oldPosts[0])
+		s.markers = markers{wire.MarkOf(oldPosts[0].ID): {s.home}}
+	}
 	plan := s.planRead(p.link, &source{shard: s.home, high: shard.Top(), first: true}, posting.ID{}, 0, true)
 	if p.has("ticket") {
 		plan.ahead = &ahead.Read{}
@@ -171,9 +176,7 @@ func (p *player) result(verb string, from peerid.Peer) *quorum.Result[wire.Page]
 		p.Fatalf("peer %d answers unasked, after:\n%s", numberOf(from.ID), &p.out)
 	}
 	result := &quorum.Result[wire.Page]{To: to, Reply: wire.Reply[wire.Page]{Serving: verb == "page"}}
-	if verb == "busy" {
-		result.Err = transport.ErrBusy
-	}
+	result.Err = map[string]error{"busy": transport.ErrBusy, "forges": errNoMatch}[verb]
 	if verb != "page" {
 		return result
 	}

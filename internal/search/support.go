@@ -51,7 +51,7 @@ func (g *gather) supportOf(pages []rankedPage, got *gathered) (s support) {
 		case n >= g.Needs():
 			s.listed = append(s.listed, r)
 		case wholeSet:
-		case !g.answersFor(r): // it may be on its way from the shard that has shown it
+		case !g.answersFor(r, len(pages)): // it may be on its way from the shard that has shown it
 		case n == g.Needs()-1: // as two liars beside one late replica would leave
 			s.divided = true
 		case len(shard.Covering(got.handovers, g.read.Shard.OrderOf(r.ID))) > 0:
@@ -63,9 +63,11 @@ func (g *gather) supportOf(pages []rankedPage, got *gathered) (s support) {
 	return s
 }
 
-// answersFor reports whether any of this shard's holders has listed a post, or marked it.
-func (g *gather) answersFor(r *posting.Record) bool {
-	return slices.Contains(g.received, refOf(r)) || slices.Contains(g.markers.of(r), g.read.Shard)
+// answersFor reports whether any of this shard's holders has listed a post, or marked it. A mark lapses once so
+// many pages lack the tombstone that one is honest, since a lane also marks the live posts that its rival has.
+func (g *gather) answersFor(r *posting.Record, pages int) bool {
+	isMarked := pages <= ring.Quorum && slices.Contains(g.markers.of(r), g.read.Shard)
+	return isMarked || slices.Contains(g.received, refOf(r))
 }
 
 // weighTestimony ends a coverage above the first result that may be deleted, or doubts it if that leaves no full page.

@@ -54,6 +54,12 @@ func TestASampleOfHandoverSchedules(t *testing.T) {
 	}
 }
 
+// Its lanes have rivals, so they mark live posts, and two replicas of many of them forge.
+func TestTwoLiarsLeaveNoPageOfALongListLacking(t *testing.T) {
+	t.Parallel()
+	mustPass(t, plan.HandoverSchedule(3023))
+}
+
 func TestARunWithoutItsHandoversFails(t *testing.T) {
 	t.Parallel()
 	record, _, err := runVirtually(t, small(t, "calm", "idle=0s", "data=2", "for=5s", "surges=#mild1 0s 5s 2 2", "handovers=ranges,lanes"), time.Hour)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/check"
-	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/report"
 )
 
@@ -89,24 +88,4 @@ func overOnePercentFlagged(answers report.Answers) error {
 		return fmt.Errorf("%d of %d answers are flagged", answers.Partial, answers.Timed)
 	}
 	return nil
-}
-
-// Two replicas of many of a long list's shards forge, so each level waits for a standby's fourth page.
-func TestKnownBugTwoLiarsLeaveALongListsFlaggedPagesLacking(t *testing.T) {
-	knownbug.InOneOf(t, 5, func(t *testing.T) error {
-		record, _, err := runVirtually(t, plan.HandoverSchedule(3023), time.Hour)
-		if err != nil {
-			t.Fatal(err)
-		}
-		broken := report.New(record).Broken
-		for kind, n := range broken {
-			if kind != check.Lost && n > 0 {
-				t.Errorf("%s: %d", kind, n)
-			}
-		}
-		if broken[check.Lost] > 0 {
-			return fmt.Errorf("%d of the audit's answers lack a post", broken[check.Lost])
-		}
-		return nil
-	})
 }
