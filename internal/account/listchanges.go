@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"slices"
 	"sync"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -137,6 +138,25 @@ func (a *Account) noteDelisted(change *api.MuteListChange) {
 		book.setDelisted(owner, keys)
 		return nil
 	})
+}
+
+// cancelReplacedParts comes before a pending write is cancelled. If that is a part of a list, the deletes that wait for
+// it go too, or they would take keys that were to stay.
+func (a *Account) cancelReplacedParts(ctx context.Context, pendingID string) error {
+	writes, err := a.publisher.Pending()
+	writes = slices.DeleteFunc(writes, func(w api.PendingWrite) bool {
+		return !w.Cancellable || !api.IsMuteListPart(w.Text, w.Labels)
+	})
+	at := slices.IndexFunc(writes, func(w api.PendingWrite) bool { return w.ID == pendingID && w.Kind == api.PostWrite })
+	if at < 0 {
+		return err
+	}
+	for _, w := range writes {
+		if w.Kind == api.DeleteWrite && w.Key == writes[at].Key && !w.Since.Before(writes[at].Since) && err == nil {
+			_, err = a.cancel(ctx, w.ID)
+		}
+	}
+	return err
 }
 
 // reviveUnmutes comes before a pending write is cancelled. If that may delete a part, the list keeps keys that were

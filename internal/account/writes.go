@@ -77,6 +77,9 @@ func (a *Account) cancel(ctx context.Context, id string) (api.State, error) {
 	} else if found {
 		return api.Cancelled, nil
 	}
+	if err := a.cancelReplacedParts(ctx, id); err != nil {
+		return "", err
+	}
 	if err := a.reviveUnmutes(id); err != nil {
 		return "", err
 	}

@@ -161,7 +161,7 @@ func (c *MuteListChange) read(ctx context.Context, writer ListWriter) (parts []M
 	}
 	parts = slices.DeleteFunc(parts, func(part MuteListPart) bool { return slices.Contains(c.deleted, part.ID) })
 	// A copy does not show that its keys have stayed.
-	gone := missingFrom(without(parts, c.unchecked), slices.Values(c.listed))
+	gone := missingFrom(notAmong(parts, c.unchecked), slices.Values(c.listed))
 	if len(gone)+len(missingFrom(parts, maps.Keys(keysOf(c.unchecked)))) > 0 {
 		return nil, false, c.stop(ctx, writer, parts, gone)
 	}
@@ -179,7 +179,7 @@ func (c *MuteListChange) keepUnchecked() {
 func (c *MuteListChange) stop(
 	ctx context.Context, writer ListWriter, left []MuteListPart, gone map[posting.Key]bool,
 ) error {
-	if len(without(left, c.unchecked)) > 0 {
+	if len(notAmong(left, c.unchecked)) > 0 {
 		left = slices.DeleteFunc(left, func(part MuteListPart) bool { return !part.hasAnyOf(gone) })
 	}
 	_, err := c.delete(ctx, writer, left)
@@ -205,7 +205,7 @@ func (p MuteListPart) overlapsIn(parts []MuteListPart) []MuteListPart {
 	return slices.DeleteFunc(slices.Clone(parts), func(part MuteListPart) bool { return !part.hasAnyOf(keys) })
 }
 
-func without(parts, others []MuteListPart) []MuteListPart {
+func notAmong(parts, others []MuteListPart) []MuteListPart {
 	return slices.DeleteFunc(slices.Clone(parts), func(part MuteListPart) bool { return part.isAmong(others) })
 }
 
@@ -304,7 +304,7 @@ func revise(parts, own []MuteListPart, wanted map[posting.Key]bool) (kept, stale
 			return !part.isAmong(own) || old.compareDate(part) > 0
 		})
 	})
-	kept, stale = without(kept, copies), append(stale, copies...)
+	kept, stale = notAmong(kept, copies), append(stale, copies...)
 	// A peer deletes no saved part while another is pending.
 	stale = slices.Concat(withPending(stale, true), withPending(stale, false))
 	return kept, stale, inOrderOf(freeingOrder(copies, stale), missingFrom(kept, maps.Keys(wanted)))

@@ -3,6 +3,7 @@ package publish
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -142,8 +143,19 @@ func (j *job) cancelProfile(ctx context.Context) error {
 	if !j.isHeld() && j.isBuiltOn(j.record) {
 		return errBuiltOn
 	}
-	return j.leaveOutbox(leaveNothing)
+	var wentOut bool
+	err = j.leaveOutbox(func(_ store.Writer, t task) error {
+		wentOut = slices.ContainsFunc(t.Former, func(raw []byte) bool { return slices.Equal(raw, t.Record) })
+		return nil
+	})
+	if err == nil && wentOut {
+		return errWentOut
+	}
+	return err
 }
+
+var errWentOut = api.Errorf(api.ErrConflict,
+	"the change is no longer pending, but it had gone out before it was held, so another device may take it in")
 
 // cancelDelete puts the post back in the outbox, if the delete took its place there.
 func (j *job) cancelDelete() (api.State, error) {

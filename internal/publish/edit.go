@@ -188,7 +188,8 @@ func (j *job) readyProfile() error {
 		if newest.Version > version || newest.Version == version && newest.Supersedes(profile) {
 			return j.giveWay(newest)
 		}
-		j.footing.base = newest
+		j.Keeps &^= j.undoneBy(newest)
+		j.footing, j.FromBase = footing{base: newest, kept: j.leaves()}, 0
 		if base, err = j.withEarlierEdits(newest, profile); err != nil {
 			return err
 		}

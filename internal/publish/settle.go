@@ -33,7 +33,7 @@ func (j *job) saveSent() error {
 		goesOn := func(one pendingProfile) bool { return one.profile.Version == version && !one.isHeld() }
 		return !slices.ContainsFunc(pending, goesOn)
 	}
-	if err != nil || j.caution.Load().isReplaced() || slices.ContainsFunc(j.takenIn, isGone) {
+	if err != nil || j.caution.Load().isReplaced() || slices.ContainsFunc(j.takenIn, isGone) || j.lacksFooting(pending) {
 		return cmp.Or(err, errAgain)
 	}
 	settled := j.settles(pending)

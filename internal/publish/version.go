@@ -85,7 +85,7 @@ func (j *job) passedOver(later *posting.Record) Fields {
 	if j.Keeps == 0 && j.Rank == 0 || later.IsRemoval() {
 		return 0
 	}
-	return differing(j.subject, later) &^ j.Keeps &^ j.caution.Load().Settled
+	return (differing(j.subject, later)&^j.Keeps | j.undoneBy(later)) &^ j.caution.Load().Settled
 }
 
 // placeLast puts the task of a profile that has just been signed here after those that are pending.

@@ -70,6 +70,26 @@ func TestBackDuringAnOutageShowsNoPostThatMayBeDeleted(t *testing.T) {
 	page.counts("#results li", len(timeline(2)))
 }
 
+func TestBackAfterAWhileShowsNothingUntilItIsConfirmed(t *testing.T) {
+	peer := &feedPeer{scriptedPeer: &scriptedPeer{}}
+	peer.posts.Store(new(timeline(3)))
+	link := linkTo(t, peer)
+	page := open(t, link.url)
+	page.fill("#query", "news")
+	page.counts("#results li", 3)
+	page.holds(`location.hash = "people=ada"`)
+	page.sees("#summary", "Nothing matches")
+	peer.posts.Store(new(timeline(2)))
+	page.holds(`((now) => { Date.now = () => now() + 10000 })(Date.now)`)
+	asked, release := link.hold("GET /v1/search")
+	page.holds(`history.back()`)
+	<-asked
+	page.want(`!document.body.innerText.includes("post 3.")`)
+	release()
+	page.until(`document.body.innerText.includes("post 2.")`)
+	page.want(`!document.body.innerText.includes("post 3.")`)
+}
+
 func TestASuggestionGoesWithItsLastResult(t *testing.T) {
 	peer := &scriptedPeer{answers: map[string]api.Answer[api.Post]{"ferry": {Suggestions: []string{"ferries"}}}}
 	page := openScripted(t, peer)

@@ -64,7 +64,7 @@ async function open(method, path, { query, body, signal }) {
 
 /** Returns the reply's JSON, or throws an APIError. */
 export async function call(method, path, { query, body, signal } = {}) {
-  const timeout = AbortSignal.timeout(method === "GET" && !query?.patient ? timeoutMs.GET : timeoutMs.other);
+  const timeout = AbortSignal.timeout(method === "GET" ? timeoutMs.GET : timeoutMs.other);
   try {
     const response = await open(method, path, { query, body, signal: signal ? AbortSignal.any([signal, timeout]) : timeout });
     return await response.json();
@@ -74,28 +74,41 @@ export async function call(method, path, { query, body, signal } = {}) {
   }
 }
 
+/** Yields the lines of a reply, until it ends or has been silent for too long. */
+async function* linesOf(path, query, signal, patienceMs) {
+  const silent = new AbortController();
+  const inTime = (step) => {
+    const timer = setTimeout(() => silent.abort(), patienceMs);
+    return step.finally(() => clearTimeout(timer));
+  };
+  const response = await inTime(open("GET", path, { query, signal: AbortSignal.any([signal, silent.signal]) }));
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  for (let chunk, rest = ""; !(chunk = await inTime(reader.read())).done; ) {
+    const lines = (rest + chunk.value).split("\n");
+    rest = lines.pop();
+    yield* lines;
+  }
+}
+
 /**
  * Passes on each server-sent event of a live search, until the stream ends or falls silent.
  * EventSource cannot do this job, as it cannot send the token in a header.
  */
 export async function follow(query, signal, onEvent) {
-  const silent = new AbortController();
-  const inTime = (step) => {
-    const timer = setTimeout(() => silent.abort(), silenceMs);
-    return step.finally(() => clearTimeout(timer));
-  };
-  const response = await inTime(open("GET", "/v1/search/live", { query, signal: AbortSignal.any([signal, silent.signal]) }));
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  let rest = "";
   let event = "";
-  for (let chunk; !(chunk = await inTime(reader.read())).done; ) {
-    const lines = (rest + chunk.value).split("\n");
-    rest = lines.pop();
-    for (const line of lines) {
-      if (line.startsWith("event: ")) event = line.slice("event: ".length);
-      if (line.startsWith("data: ")) onEvent(event, JSON.parse(line.slice("data: ".length)));
-    }
+  for await (const line of linesOf("/v1/search/live", query, signal, silenceMs)) {
+    signal.throwIfAborted();
+    if (line.startsWith("event: ")) event = line.slice("event: ".length);
+    if (line.startsWith("data: ")) onEvent(event, JSON.parse(line.slice("data: ".length)));
   }
+}
+
+/** Returns all of a key's saved posts, or throws. */
+export async function exported(key) {
+  const lines = linesOf("/v1/export", { as: key }, new AbortController().signal, timeoutMs.other);
+  const posts = [];
+  for await (const line of lines) posts.push(JSON.parse(line));
+  return posts;
 }
 
 /** An error's message as a sentence. */

@@ -57,6 +57,8 @@ export class Results {
   #isUnsure = false; // it keeps a post that the last answer lacked, and need not have held yet
   #isCutShort = false; // the page that the member last asked for ran out of time
   #isFromBefore = false; // the member has come back to it, and no answer has come since
+  #isVeiled = false; // and they were away for so long that it may have a deleted post, so it only keeps their place
+  #leftAt = 0; // when it was last on the screen and confirmed
   #failure = null;
   #place = null;
 
@@ -72,6 +74,7 @@ export class Results {
       // Of the others the page may have shown a newer profile, and forgotten it.
       if (this.kind === "people") this.#results = this.#results.filter((result) => result.isMuted || isRemembered(result.key));
       this.#isFromBefore = true;
+      this.#isVeiled = Math.abs(Date.now() - this.#leftAt) >= dueMs;
       this.draw();
       renewLabels(list);
       this.#place.focus?.focus({ preventScroll: true });
@@ -81,6 +84,7 @@ export class Results {
   }
 
   leave() {
+    if (!this.#isFromBefore) this.#leftAt = Date.now();
     this.#place = { scroll: scrollY, focus: list.contains(document.activeElement) ? document.activeElement : null };
     this.#loading?.abort();
     this.#loading = null;
@@ -89,7 +93,7 @@ export class Results {
   }
 
   async more() {
-    if (list.ariaBusy === "true") return;
+    if (list.ariaBusy === "true" || this.#isVeiled) return;
     const isEmptied = this.#isFromBefore && this.#failure;
     if (!this.#answer?.next || isEmptied) return this.refresh();
     const last = list.lastElementChild;
@@ -257,7 +261,10 @@ export class Results {
 
   /** Draws the outcome of a load, and asks again if that may since have become better. */
   #settle() {
+    const hasNotMovedOn = this.#isVeiled && [document.body, byId("summary")].includes(document.activeElement);
+    this.#isVeiled = false;
     this.draw();
+    if (hasNotMovedOn) this.#place.focus?.focus({ preventScroll: true });
     drawShards(this.#failure ? [] : this.#answer.shards);
     if (this.#failure?.code === "invalid") return this.#awaitName();
     if (this.#answer && !this.#live) this.#startLive();
@@ -325,9 +332,11 @@ export class Results {
     if (held === 0) this.#held.clear();
     this.#cards = new Map(shown.map((result) => [idOf(result), this.#cardOf(result)]));
     const kind = postIn(this.query) ? "post" : this.kind;
+    list.classList.toggle("veiled", this.#isVeiled);
     keepingPlace(list, () => {
       arrange(list, [...this.#cards.values()], byId("summary"));
       if (this.#failure) showFailure(this.#failure);
+      else if (this.#isVeiled) clearAccount();
       else summarize({ kind, query: this.query, shown: shown.length, answer: this.#answer, gaps: this.#gaps, isHolding: held > 0 || this.#overgrown });
     });
     offer(byId("newer"), this.#overgrown ? "Show new posts" : held > 0 && `Show ${count(held, "new post")}`);

@@ -273,6 +273,29 @@ func TestAWithdrawalHoldsThePartsThatArePendingElsewhere(t *testing.T) {
 	})
 }
 
+func TestAListKeepsItsKeysIfItsNewPartIsHeldOrCancelled(t *testing.T) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		refuses, phone := withoutNewPosts(w), w.Phone()
+		laptop := w.LaptopOf(phone)
+		mutePests(w, laptop, 3)
+		Must(laptop.PublishMutes(w.Ctx, "", true))
+		Must(0, phone.SetMuted(w.Ctx, pest(9), true))
+		refuses.Store(true)
+		Must(phone.PublishMutes(w.Ctx, "", true))
+		w.BackUp(phone)() // which holds both writes
+		refuses.Store(false)
+		held := w.ExpectHeld(phone, api.ByCopy, api.ByCopy)
+		Must(phone.Confirm(w.Ctx, held[1].ID))
+		if time.Sleep(time.Minute); len(publicMutes(w, laptop)) != 3 {
+			t.Fatal("the old part has gone while the new one is held")
+		}
+		Must(phone.Cancel(w.Ctx, held[0].ID))
+		if w.Drain(phone); len(publicMutes(w, laptop)) != 3 {
+			t.Error("the old part has gone though the new one is cancelled")
+		}
+	})
+}
+
 // withoutNewPosts keeps an author's shard from taking posts while the result is set.
 func withoutNewPosts(w *World) *atomic.Bool {
 	var refuses atomic.Bool

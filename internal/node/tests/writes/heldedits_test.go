@@ -236,6 +236,18 @@ func TestAnEditThatIsCutOffOnItsWayIsHeldIfAnotherDeviceOvertakesIt(t *testing.T
 			Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID))
 			w.ExpectProfile(key, "heron/Grey/wades/")
 		}
+
+		// The laptop may yet unite what has gone out, so a cancel promises nothing.
+		cutOff.Store(phone)
+		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{DisplayName: new("White")}))
+		time.Sleep(time.Minute)
+		cutOff.Store(nil)
+		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("nests")}))
+		Offline(phone, false)
+		if _, err := phone.Cancel(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID); !errors.Is(err, api.ErrConflict) {
+			w.T.Errorf("the cancel ends with %v", err)
+		}
+		w.ExpectHeld(phone)
 	})
 }
 
