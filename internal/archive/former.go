@@ -50,21 +50,29 @@ func formerReading(w *row) (former reading) {
 	}
 	for _, name := range formerTextNames {
 		at := named(textField, name)
-		if at < 0 || name == "text" && w.written(at) == "" && named(textField, "content") >= 0 {
+		if at < 0 {
 			continue
 		}
 		body := w.written(at)
-		if former.texts = []string{body}; isStatus(w.cells[at], w.cells) {
+		if name == "text" && body == "" && named(textField, "content") >= 0 {
+			former.texts = []string{formerWarned(first(warningField), "")} // in a table, the warning went out alone
+			continue
+		}
+		if former.texts = append(former.texts, body); isStatus(w.cells[at], w.cells) {
 			body = formerPlainText(body, func(shown, address string) string { return serverOf(shown, address, statusMentions(w.cells)) })
 		}
-		former.texts = append(former.texts, withWarning(first(warningField), body))
+		former.texts = append(former.texts, formerWarned(first(warningField), body))
 		break
 	}
-		if at < 0 || name == "text" && w.written(at) == "" && named(textField, "content") >= 0 {
-			continue
-		}
-		body := w.written(at)
-		if former.texts = []string{body}; isS	return former
+	return former
+}
+
+// formerWarned keeps a warning even if there is no text.
+func formerWarned(warning, body string) string {
+	if warning == "" {
+		return body
+	}
+	return "CW: " + warning + "\n\n" + body
 }
 
 // formerPlainText breaks lines only where a block ends, and adds to each link what afterLink says.
