@@ -22,7 +22,8 @@ func restartAs(c *Calendar, p *Peer, client bool) {
 }
 
 func TestAMemberThatBecomesAClientDropsWhatItsReplicasHold(t *testing.T) {
-	OverDays(t, 7, 0, func(t *testing.T, c *Calendar) {
+	withoutLoans(t, 7, func(c *Calendar) {
+		t := c.T
 		ranked := c.RankedAt("beacon")
 		leaver, author := ranked[0], ranked[6]
 		kept, deleted := c.Save(author, api.Draft{Text: "beacon"}), c.Save(author, api.Draft{Text: "beacon secret"})
