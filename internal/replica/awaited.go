@@ -13,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
@@ -26,7 +27,8 @@ type awaited struct {
 	by map[peerid.ID]promise
 }
 
-// promise is what one member has yet to restore. It lapses only if the member stops visiting.
+// promise is what one member has yet to restore. It lapses if the member is present and stops visiting,
+// or once it has been away for a day.
 type promise struct {
 	// Gaps are those that comparisons have found, and Homes those that it fills from other shards.
 	Gaps  spans `cbor:"1,keyasint,omitzero"`
@@ -48,7 +50,7 @@ func (a *awaited) hear(from peerid.ID, restoring bool) {
 		p.visiting, p.heard = true, time.Now()
 		a.by[from] = p
 	} else if len(p.Homes) > 0 {
-		a.by[from] = promise{Homes: p.Homes, heard: p.heard}
+		a.by[from] = promise{Homes: p.Homes, BorneOut: p.BorneOut, Posts: p.Posts, heard: p.heard}
 	} else {
 		delete(a.by, from)
 	}
@@ -96,7 +98,11 @@ func (a *awaited) postsAt(home ring.Position) map[peerid.ID][]posting.ID {
 // awaits reports whether records are being restored at a position.
 func (r *Replica) awaits(at ring.Position) bool {
 	a := &r.visits.awaited
-	if !a.at(at) {
+	if !a.excuse(r.Overlay.Misses) {
+		return false
+	}
+	isAwaited := func() bool { return a.at(at) || r.standInForLost(a.restorersAt(at), at) }
+	if !isAwaited() {
 		return false
 	}
 	for member, posts := range a.postsAt(at) {
@@ -104,7 +110,49 @@ func (r *Replica) awaits(at ring.Position) bool {
 			a.hearOfHome(member, at, false, nil)
 		}
 	}
-	return a.at(at)
+	return isAwaited()
+}
+
+// standInForLost reports whether restorers who were away for a day make a quorum with holders who have stayed away.
+// Unless some have, no saved write can be on those restorers alone.
+func (r *Replica) standInForLost(restorers []peerid.ID, at ring.Position) bool {
+	back := quorum.Count(restorers, r.hasLost)
+	isOther := func(id peerid.ID) bool { return !slices.Contains(restorers, id) }
+	return back > 0 && back+quorum.Count(r.Overlay.LostHolders(at), isOther) >= ring.Quorum
+}
+
+func (r *Replica) hasLost(member peerid.ID) bool {
+	_, lost := r.Overlay.Lost(member)
+	return lost
+}
+
+// excuse keeps the promises of members who cannot visit from lapsing. It reports whether there is any promise.
+func (a *awaited) excuse(isAway func(peerid.ID) bool) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for member, p := range a.by {
+		if time.Since(p.heard) > retellEvery && isAway(member) {
+			p.heard = time.Now()
+			a.by[member] = p
+		}
+	}
+	return len(a.by) > 0
+}
+
+func (p promise) covers(at ring.Position) bool {
+	here := span{Lo: at, Hi: at}
+	return p.Gaps.overlaps(here) || p.Homes.overlaps(here)
+}
+
+func (a *awaited) restorersAt(at ring.Position) (members []peerid.ID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for member, p := range a.by {
+		if p.covers(at) {
+			members = append(members, member)
+		}
+	}
+	return members
 }
 
 // amend does nothing unless the member is restoring.
@@ -140,7 +188,7 @@ func (a *awaited) at(position ring.Position) bool {
 	maps.DeleteFunc(a.by, func(_ peerid.ID, p promise) bool { return time.Since(p.heard) > gapsKept })
 	restorers := 0
 	for _, p := range a.by {
-		if here := (span{Lo: position, Hi: position}); p.Gaps.overlaps(here) || p.Homes.overlaps(here) {
+		if p.covers(position) {
 			if restorers++; p.BorneOut {
 				return true
 			}
@@ -193,6 +241,7 @@ func (r *Replica) keepPromise(of peerid.ID) {
 }
 
 func (r *Replica) eraseLapsedPromises() {
+	r.visits.awaited.excuse(r.Overlay.Misses)
 	for member := range store.Peek(r.Store, promisesIn) {
 		r.keepPromise(member)
 	}
@@ -200,7 +249,9 @@ func (r *Replica) eraseLapsedPromises() {
 
 // hearRestorer takes in what a visitor says of its restoring.
 func (r *Replica) hearRestorer(from peerid.Peer, said *wire.Bring) {
-	restoring := said.Restoring && r.lists(r.Overlay.Caller(from))
+	// A member that is not listed may have yet to announce itself, or may have become a client.
+	restoring := said.Restoring && (r.lists(r.Overlay.Caller(from)) ||
+		r.Overlay.Admissible(from) && (r.Overlay.Misses(from.ID) || r.hasLost(from.ID)))
 	if said.Elsewhere {
 		r.visits.awaited.hearOfHome(from.ID, said.Span.Lo, restoring, said.Posts)
 	} else {

@@ -10,7 +10,7 @@ import (
 )
 
 // Retire is for a peer that has become a client. It takes no part in any set, and drops what it
-// stored before, as far as visits show that the replicas hold it. stop ends that.
+// stored before, as far as visits show that the replicas hold it. It restores what they refuse. stop ends that.
 func Retire(cfg Config) (stop func()) {
 	if cfg.Store.Count(store.Postings) == 0 {
 		return func() {}
@@ -27,10 +27,18 @@ func Retire(cfg Config) (stop func()) {
 
 // sweepUntilEmpty tries ever less often, since a client's link may be metered.
 func (s *sweeper) sweepUntilEmpty() {
+	var restored spans
 	for pause := time.Minute; s.Store.Count(store.Postings) > 0 && async.Sleep(s.ctx, pause); {
 		pause = min(2*pause, spareFor)
 		if err := s.sweep(); err != nil {
 			s.Log.Warn("cannot drop the shards that this peer once stored", "error", err)
+		}
+		if lost := s.refused.minus(restored...); len(lost) > 0 {
+			flag, endFlags := s.flagRefused()
+			flag(lost)
+			s.restore(s.ctx, lost)
+			endFlags()
+			restored = restored.plus(lost...)
 		}
 	}
 }

@@ -143,24 +143,32 @@ func (r *Replica) bringAll(began time.Duration, restored bool) bool {
 	defer restoring.Wait()
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
+	flag, endFlags := r.flagRefused()
+	defer endFlags()
 	t, todo := r.newTour(), spansOf(ring.Arc{})
 	// unrestored is where it has yet to begin, and underWay where it has.
 	var unrestored, underWay spans
 	if !restored {
 		unrestored = todo
 	}
-	walked, ended := restored, async.NewSignal()
+	// The children are looked for once for their flags, and once more when the tables have merged.
+	var strayed spans
+	peeked, walked, ended := restored, restored, async.NewSignal()
 	for {
 		last := false
 		goesOn := r.repeatPasses(began, ended, func(merged bool) bool {
 			shown := t.pass(todo)
+			if !peeked && !merged && len(shown.pending) == 0 {
+				strayed, peeked = spansOfShards(r.lostAmong(ctx, r.children())), true
+			}
 			if merged {
 				todo, unrestored = todo.minus(shown.held...), unrestored.minus(shown.held...)
 			}
 			if merged && len(underWay) == 0 {
 				underWay, unrestored = unrestored.minus(shown.pending...), unrestored.within(shown.pending)
 				if !walked && len(shown.pending) == 0 {
-					underWay, walked = underWay.plus(spansOfShards(r.lostAmong(ctx, r.children()))...), true
+					underWay = underWay.plus(spansOfShards(r.lostAmong(ctx, r.children()))...)
+					strayed, walked = nil, true
 				}
 				if lost := underWay; len(lost) > 0 {
 					restoring.Go(func() {
@@ -173,6 +181,7 @@ func (r *Replica) bringAll(began time.Duration, restored bool) bool {
 				t = r.newTour() // others may yet bear out what was refused
 			}
 			r.visits.unplaced.Store(new(unrestored.minus(shown.held...).plus(underWay...).minus(shown.shared...)))
+			flag(unrestored.minus(shown.held...).minus(shown.pending...).plus(underWay...).plus(strayed...))
 			last = merged && len(underWay) == 0 && (len(todo) == 0 || r.Clock.Running()-began > standing.LostAfter)
 			return last
 		})

@@ -40,6 +40,7 @@ func (s *sweeper) dropSpare(unused span, shards []shard.Shard) error {
 		}
 	}
 	lacking := spans{unused}.minus(shown.held...).minus(shown.pending...)
+	s.refused = s.refused.plus(lacking...)
 	for _, in := range shards {
 		if at := in.Position(); lacking.overlaps(span{Lo: at, Hi: at}) {
 			if err := s.dropHandedOver(in); err != nil {

@@ -49,6 +49,29 @@ func (s *State) MissingSince(m Member) (since int64, missing bool) {
 	return lost.LeftAt, missing && lost.LeftAt != 0
 }
 
+// Misses reports whether a member has left the table, and is not lost yet.
+func (s *State) Misses(id peerid.ID) (missed bool) {
+	for i := range s.seats {
+		if st := &s.seats[i]; st.ID == id {
+			if st.live {
+				return false
+			}
+			missed = true
+		}
+	}
+	return missed
+}
+
+// LostHolders returns the lost members that held a position, and have not returned.
+func (s *State) LostHolders(at ring.Position) (ids []peerid.ID) {
+	for _, l := range s.lost {
+		if st := s.find(l.member()); l.Held.Contains(at) && (st == nil || !st.live) {
+			ids = append(ids, l.ID)
+		}
+	}
+	return ids
+}
+
 // Strays returns the former members that are remembered, and that no census asks.
 func (s *State) Strays() (strays []peerid.Peer) {
 	for _, l := range s.lost {

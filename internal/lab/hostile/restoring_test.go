@@ -222,7 +222,7 @@ func TestAMemberThatHasYetToRestoreSaysSoAndRunsOn(t *testing.T) {
 	}
 }
 
-// It has no alibis, so it can show only what a liar who wants the word flagged could.
+// The replicas remember neither its absence nor any lost holder, so it shows only what any liar could.
 func TestKnownBugWhatAMemberRestoresAfterADayAwayIsLackingWithNoFlag(t *testing.T) {
 	simulate(t, 12, func(w *world) {
 		post, last := must(w.writersKey().Post(time.Now().Add(-time.Hour), word)), w.from(wordShard().Home)[10]

@@ -2,11 +2,13 @@ package sets_test
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/overlay"
 )
 
@@ -95,6 +97,54 @@ func TestRestoringGoesOnAfterADay(t *testing.T) {
 		time.Sleep(10 * time.Minute) // the longest pause between two tours
 		s.noLoans.Store(false)
 		time.Sleep(3 * time.Minute)
+		s.Expect("west", posts...)
+	})
+}
+
+func TestTheFlagOfRestoringOutlastsTheRestorersSilence(t *testing.T) {
+	for name, end := range map[string]func(*secession, []api.Receipt){
+		"one returns": func(s *secession, posts []api.Receipt) {
+			s.noLoans.Store(false)
+			s.Start(s.side[0])
+			time.Sleep(fewRestoredIn)
+			s.Expect("west", posts...)
+		},
+		"a day passes": func(s *secession, _ []api.Receipt) {
+			s.RunFor(25 * time.Hour)
+			time.Sleep(35 * time.Minute)
+			s.Expect("west")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inSecession(t, func(s *secession) {
+				_, posts := s.saveAPage()
+				s.noLoans.Store(true)
+				s.meet()
+				time.Sleep(time.Minute)
+				s.KillAll(s.side)
+				if time.Sleep(35 * time.Minute); s.WrongAnswers(s.rest[0], []string{"west"}, len(posts)) > 0 {
+					s.T.Fatal("a whole answer lacks posts")
+				}
+				end(s, posts)
+			})
+		})
+	}
+}
+
+func TestAMemberThatHasBecomeAClientRestoresItsLastCopies(t *testing.T) {
+	inSecession(t, func(s *secession) {
+		_, posts := s.saveAPage()
+		s.crashes = len(s.side)
+		s.noLoans.Store(true)
+		s.meet()
+		s.RestartWith(s.side[:1], 0, func(cfg *node.Config) {
+			cfg.ClientOnly, cfg.Join = true, []netip.AddrPort{s.rest[0].Host.Addr()}
+		})
+		if time.Sleep(2 * time.Minute); s.WrongAnswers(s.rest[0], []string{"west"}, len(posts)) > 0 {
+			s.T.Error("a whole answer lacks posts")
+		}
+		s.noLoans.Store(false)
+		time.Sleep(fewRestoredIn)
 		s.Expect("west", posts...)
 	})
 }

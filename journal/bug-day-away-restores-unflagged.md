@@ -1,0 +1,20 @@
+# What a member restored after a day away was lacking with no flag
+
+**Found by** a model-run reading of the code.
+
+**How it showed.** A member was pushed out of a range and left with its spare copy. The range's holders died. When it returned after a day, whole answers lacked the post until it was restored.
+
+**Cause.** Only members of a side that had gone on alone said that they restore. And one member's word flags nothing, since it may lie.
+
+**Fix.** From its first refused visit on, the member searches for each refused record, and tells every term that lacks one that is not found. A replica counts it together with the range's holders that it has lost: unless some are, no saved post can be on one stranger alone.
+
+| Option | Why not, by reasoning |
+|---|---|
+| The word of any member that is back from a day away | One liar could flag a whole small network for the price of a day. |
+| Flag wherever a visit shows a gap | A spare copy of moved records or of a folded lane is such a gap, so plain weekends would flag busy terms. |
+
+**What failed.** In the first test all replicas had joined after the member had left. They remembered neither it nor the dead, and flagged nothing. That case stays.
+
+**Cost.** A search for each refused record, and one more walk to the member's children. A liar that has stayed away for a day can flag the ranges that have lost two holders.
+
+**Tests.** `TestWhatAMemberRestoresAfterADayAwayIsFlagged`. `TestKnownBugWhatAMemberRestoresAfterADayAwayIsLackingWithNoFlag` shows replicas that remember nothing.
