@@ -40,6 +40,9 @@ func NoteID(author Key, name []byte) ID {
 	return id.Redated()
 }
 
+// Cancelled returns the ID of the note which says that the purge with this cutoff was cancelled.
+func (id ID) Cancelled(author Key) ID { return NoteID(author, append([]byte("cancelled "), id[:]...)) }
+
 func (id ID) label() string { return string(id[20:25]) }
 
 // IsCutoff reports whether a tombstone with this ID is a cutoff.

@@ -134,6 +134,11 @@ func eraseCheck(w store.Writer, id posting.ID) error {
 	return errors.Join(w.Delete(store.Meta, checkKey(id)), w.Delete(store.Meta, c.appointment(id).key()))
 }
 
+// EndCheck ends the looks for a record, unless the disk fails.
+func (p *Publisher) EndCheck(id posting.ID) {
+	_ = p.Store.Update(func(w store.Writer) error { return eraseCheck(w, id) })
+}
+
 // ForgetChecks erases those of an author's records, as part of an update.
 func ForgetChecks(w store.Writer, author posting.Key) (err error) {
 	var ids []posting.ID

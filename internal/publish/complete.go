@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -47,12 +48,19 @@ func (p *Publisher) Restore(ctx context.Context, in func(shard.Shard) bool) {
 // restoreCutoffs comes after the posts, since a cutoff would shut out those that its purge has left.
 // A recall is not restored: it is only a part of a pending delete, which its device repeats or has cancelled.
 func (p *Publisher) restoreCutoffs(ctx context.Context, in func(shard.Shard) bool) {
-	cutoffs, _ := p.holdings(func(e *shard.Entry) bool {
+	held, _ := p.holdings(func(e *shard.Entry) bool {
 		return in(e.Shard) && e.Shard.Content() == shard.Recalls && e.Shard.IsHome() && e.Record.ID.IsCutoff()
 	})
-	for _, h := range cutoffs {
-		cutoff := store.Peek(p.Store, h.recordIn)
-		if cutoff != nil && !p.hasHandedOver(cutoff.Author) && async.Sleep(ctx, completePause) {
+	var cutoffs []*posting.Record
+	for _, h := range held {
+		if cutoff := store.Peek(p.Store, h.recordIn); cutoff != nil {
+			cutoffs = append(cutoffs, cutoff)
+		}
+	}
+	// The note of a cancel has no number, and so comes before its cutoff.
+	slices.SortStableFunc(cutoffs, func(a, b *posting.Record) int { return cmp.Compare(a.ID.Number(), b.ID.Number()) })
+	for _, cutoff := range cutoffs {
+		if !p.hasHandedOver(cutoff.Author) && async.Sleep(ctx, completePause) {
 			j, end := p.errand(ctx, task{Record: cutoff.Raw}, cutoff)
 			j.runUntil(finishing)
 			end()
@@ -172,8 +180,16 @@ func (j *job) deliverStored(deliveries []*delivery, admission *wire.Admission, w
 	}
 	j.caution.Store(&caution{Heard: posting.OrderAt(made.Add(-posting.ClockSlack))})
 	t := &ticket{pass: admission.Pass()}
-	if j.deliverAll(deliveries[:1], record, t) != nil {
-		return j.cutoffAmong(deliveries[0].met, record) != nil
+	for j.deliverAll(deliveries[:1], record, t) != nil {
+		cutoff := j.cutoffAmong(deliveries[0].met, record)
+		if cutoff == nil {
+			return false
+		}
+		note, sure := j.FindToAdmit(j.ctx, shard.Author(record.Author, shard.Recalls), cutoff.ID.Cancelled(record.Author))
+		if note == nil {
+			return sure
+		}
+		j.cancelledPurges = append(j.cancelledPurges, cutoff.ID)
 	}
 	// A version that has reached the author's shard since the admission may be a later one.
 	isLater := func(raw []byte) bool {

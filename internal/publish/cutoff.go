@@ -37,7 +37,7 @@ func (j *job) heeded(record *posting.Record) (unheard uint64, lifted []posting.I
 	if unheard = c.Heard + 1; c.Overruled.CutsOff(record.ID, unheard) {
 		lifted = []posting.ID{c.Overruled}
 	}
-	return unheard, append(lifted, j.liftedFor(record.Author, record.ID, unheard)...)
+	return unheard, slices.Concat(lifted, j.cancelledPurges, j.liftedFor(record.Author, record.ID, unheard))
 }
 
 // cutoffAmong returns the one of the records that the author's replicas have shown that holds a post back, or nil.

@@ -140,3 +140,31 @@ func TestAReplicaThatMissedAPostTakesOnTheDutyOfItsDelete(t *testing.T) {
 		w.expectRepeatToWait(post.ID.String(), text)
 	})
 }
+
+// The tombstone has reached the others without its duty, and the three that have the post crash.
+func TestARepeatedDeleteWaitsWhileTheHoldersOfItsDutyAreMissing(t *testing.T) {
+	simulate(t, 24, func(w *world) {
+		members := w.from(w.writersShard().Home)
+		text := word
+		for !w.liesApart(w.writersShard(), shard.Word(text).Shard) {
+			text += "s"
+		}
+		post := must(w.writersKey().Post(time.Now(), text))
+		w.plantOnHolders(shard.Entry{Shard: shard.Word(text).Shard, Record: post})
+		w.start()
+		w.plant(members[:3], shard.Entry{Shard: w.writersShard(), Record: post})
+		for _, d := range members[:3] {
+			w.check(d.Close())
+		}
+		w.plant(members[3:7], shard.Entry{Shard: w.writersShard(), Record: must(w.writersKey().Tombstone(post.ID))})
+		time.Sleep(time.Minute)
+		w.expectRepeatToWait(post.ID.String(), text)
+
+		w.restart(members[0])
+		time.Sleep(2 * time.Minute)
+		if state := must(w.reader.Delete(w.ctx, post.ID.String(), "shared")); state != api.Saved {
+			w.Errorf("after a return the delete is %q", state)
+		}
+		w.expectFlagUntilFound(text, 0, due)
+	})
+}

@@ -120,11 +120,13 @@ func TestAlibisOfMembersWhoWereNotMissingFlagNothing(t *testing.T) {
 
 // restoreAfterItsCutoff has one member bring a post that a cancelled purge has left.
 // The purging device has put the cutoff back already.
-func (w *world) restoreAfterItsCutoff(holdsAuthorsShard bool) error {
+func (w *world) restoreAfterItsCutoff(holdsAuthorsShard, cancelIsNoted bool) error {
 	w.rules.Period = time.Minute
 	post := must(w.writersKey().Post(time.Now().Add(-time.Hour), word))
 	cutoff := w.recallOf(posting.CutoffID(post.Author, posting.AnyDate, posting.OrderAt(time.Now())))
-	w.plantOnHolders(cutoff)
+	if w.plantOnHolders(cutoff); cancelIsNoted {
+		w.plantOnHolders(w.recallOf(cutoff.Record.ID.Cancelled(post.Author)))
+	}
 	brought := []shard.Entry{{Shard: wordShard(), Record: post}}
 	if holdsAuthorsShard {
 		brought = []shard.Entry{{Shard: w.writersShard(), Record: post}, cutoff}
@@ -147,12 +149,18 @@ func (w *world) restoreAfterItsCutoff(holdsAuthorsShard bool) error {
 }
 
 func TestARestoredPostPassesTheCutoffsOfItsOwnSide(t *testing.T) {
-	simulate(t, 12, func(w *world) { w.check(w.restoreAfterItsCutoff(true)) })
+	simulate(t, 12, func(w *world) { w.check(w.restoreAfterItsCutoff(true, false)) })
 }
 
-// Every disk is as it would be if the purge had been made on the other side, and had to keep the post out.
+func TestAWordsHolderRestoresAPostThatACancelledPurgeLeft(t *testing.T) {
+	simulate(t, 12, func(w *world) { w.check(w.restoreAfterItsCutoff(false, true)) })
+}
+
+// The cancel has reached nobody, so every disk is as it would be after a purge that has to keep the post out.
 func TestKnownBugACutoffShutsOutASparedPostThatOnlyAWordsHolderRestores(t *testing.T) {
-	simulate(t, 12, func(w *world) { knownbug.Always(w.T, func() error { return w.restoreAfterItsCutoff(false) }) })
+	simulate(t, 12, func(w *world) {
+		knownbug.Always(w.T, func() error { return w.restoreAfterItsCutoff(false, false) })
+	})
 }
 
 func TestAWordIsFlaggedWhileOldPostsGainItAsALateTerm(t *testing.T) {

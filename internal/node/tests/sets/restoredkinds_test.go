@@ -248,3 +248,19 @@ func TestPostsThatACancelledPurgeLeftAreRestored(t *testing.T) {
 		}
 	})
 }
+
+func TestACancelledPurgeOfTheOtherSideKeepsNoPostOut(t *testing.T) {
+	inSecession(t, func(s *secession) {
+		as, laptop := s.author(s.livesFar).Name, s.rest[0]
+		Must(laptop.CreateIdentity(s.Ctx, as, Must(s.writer.Secret(s.Ctx, as))))
+		s.part()
+		post := s.Save(s.writer, api.Draft{Text: "west", As: as})
+		time.Sleep(Due)
+		go func() { _, _ = laptop.DeletePosts(s.Ctx, api.Purge{All: true, As: as}) }()
+		time.Sleep(api.PurgeSettles / 2)
+		Must(laptop.Cancel(s.Ctx, Must(laptop.Pending(s.Ctx))[0].ID))
+		s.meet()
+		time.Sleep(fewRestoredIn)
+		s.Expect("west", post)
+	})
+}
