@@ -60,6 +60,8 @@ func (r *Replica) reportedDuties() (duties standing.Duties, doubtful []doubtfulC
 			}
 			if duties.Copies = append(duties.Copies, holders); s.Active {
 				duties.Reported = append(duties.Reported, r.partnersThat(part, hadWholeCopy))
+			} else {
+				duties.Reported = append(duties.Reported, r.lastFellows(&s))
 			}
 			rest = rest.minus(part)
 		}
@@ -68,6 +70,18 @@ func (r *Replica) reportedDuties() (duties standing.Duties, doubtful []doubtfulC
 		duties.Copies = append(duties.Copies, nil)
 	}
 	return duties, doubtful
+}
+
+// lastFellows returns those who held a stretch with this peer before its start.
+func (r *Replica) lastFellows(s *stretch) (ids []peerid.ID) {
+	for _, set := range append([]lease.Set{s.Named}, s.Open...) {
+		for _, holder := range set[:min(len(set), window)] {
+			if holder.ID != r.self {
+				ids = append(ids, holder.ID)
+			}
+		}
+	}
+	return ids
 }
 
 // partnersThat needs Replica.mu.

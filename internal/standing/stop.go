@@ -49,7 +49,7 @@ type Duties struct {
 	// Copies has, for each range that it holds, the others that are known to hold all of it.
 	Copies [][]peerid.ID
 	// Reported is Copies by the others' last word, which a cut does not end as it does a lease.
-	// It lacks the ranges of which the peer has heard nothing in this run.
+	// Where the peer has heard nothing in this run, it has the holders of its sets.
 	Reported [][]peerid.ID
 }
 

@@ -2,12 +2,14 @@ package cuts_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -141,4 +143,45 @@ func TestTheLastPeerStopsThoughItHasMissedFarewells(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestHoldersThatAreRestartedAndStoppedDuringACutWaitForItsEnd(t *testing.T) {
+	OverDays(t, 16, 0, func(_ *testing.T, c *Calendar) {
+		ranked := c.RankedAt("ferry")
+		post := c.Save(ranked[15], api.Draft{Text: "ferry"})
+		time.Sleep(30 * time.Second)
+		c.KillAll(ranked[:5])
+		time.AfterFunc(2*time.Minute, c.CutOff(ranked[:5]))
+		for _, p := range ranked[:5] {
+			c.Start(p)
+		}
+		if took := shutDown(c.World, ranked[:5], true); took < time.Minute {
+			c.T.Fatalf("all had stopped after %v", took)
+		}
+		time.Sleep(time.Minute)
+		if found := Must(ranked[15].Search(c.Ctx, api.Request{Query: "ferry"})).Results; len(found) != 1 {
+			c.T.Errorf("%s is not found", post.ID)
+		}
+	})
+}
+
+// The peer hears nothing, just as in TestAPeerThatIsCutOffWithNoLastCopyStopsAtOnce, where its fellows run on.
+func TestKnownBugAPeerThatReachesNobodyStopsWithTheLastCopy(t *testing.T) {
+	OverDays(t, 16, 0, func(t *testing.T, c *Calendar) {
+		ranked := c.RankedAt("ferry")
+		c.Save(ranked[1], api.Draft{Text: "ferry"})
+		time.Sleep(Due)
+		c.KillAll(ranked[:7])
+		Offline(ranked[0], true)
+		c.Start(ranked[0])
+		knownbug.Always(t, func() error {
+			ctx, cancel := context.WithTimeout(c.Ctx, time.Minute)
+			defer cancel()
+			Must(0, ranked[0].Shutdown(ctx))
+			if ranked[0].Up = false; ctx.Err() == nil && entriesOf(ranked[0], "ferry") > 0 {
+				return errors.New("it has stopped, and no running peer has the post")
+			}
+			return nil
+		})
+	})
 }
