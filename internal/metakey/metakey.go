@@ -78,6 +78,7 @@ func Backdated(entry [40]byte) []byte { return append([]byte(backdatedPrefix), e
 const (
 	CheckPrefix      = "check/"
 	CheckDuePrefix   = "check-due/"
+	CheckLatePrefix  = "check-late/"
 	PermitPrefix     = "app/"
 	PurgePrefix      = "purge/"
 	ImportPrefix     = "import/"

@@ -22,6 +22,8 @@ import (
 //
 //	"check/" | the record's ID                                →  the check
 //	"check-due/" | when, in microseconds since 1970 (8) | ID  →  nothing
+//
+// A late look has "check-late/" in place of "check-due/".
 type check struct {
 	Record []byte `cbor:"1,keyasint"`
 	// Saved is when it was, in microseconds since 1970.
@@ -76,8 +78,22 @@ func (c check) begin(w store.Writer) error {
 			return nil
 		}
 	}
-	// A check lasts for a day, so it must not come out of the reserve, nor take the room of new posts.
-	return errors.Join(eraseCheck(w, record.ID), w.IfRoom(func(w store.Writer) error { return c.put(w, record.ID) }))
+	// A check lasts long, so it must not come out of the reserve, nor take the room of new posts.
+	put := func(w store.Writer) error { return c.put(w, record.ID) }
+	if err := errors.Join(eraseCheck(w, record.ID), w.IfRoom(put)); err != nil {
+		return err
+	}
+	// The first looks matter most, so late ones make room for them.
+	for n := 0; n < maxChecks && len(c.Plan.Sites) > 0 && w.Get(store.Meta, checkKey(record.ID)) == nil; n++ {
+		late, found := firstAppointment(w, true, new(sync.Map))
+		if !found {
+			break
+		}
+		if err := errors.Join(eraseCheck(w, late.id), w.IfRoom(put)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c check) ageAt(t time.Time) time.Duration { return t.Sub(time.UnixMicro(c.Saved)) }
@@ -86,24 +102,32 @@ func checkKey(id posting.ID) []byte { return append([]byte(metakey.CheckPrefix),
 
 // appointment is a check's place in the order in which they are due.
 type appointment struct {
-	due int64
-	id  posting.ID
+	due  int64
+	id   posting.ID
+	late bool
 }
 
 func (c check) appointment(id posting.ID) appointment {
-	return appointment{c.Saved + c.Plan.Due.Microseconds(), id}
+	return appointment{c.Saved + c.Plan.Due.Microseconds(), id, c.Plan.IsLate()}
+}
+
+func duePrefix(late bool) string {
+	if late {
+		return metakey.CheckLatePrefix
+	}
+	return metakey.CheckDuePrefix
 }
 
 func (a appointment) key() []byte {
-	return append(binary.BigEndian.AppendUint64([]byte(metakey.CheckDuePrefix), uint64(a.due)), a.id[:]...)
+	return append(binary.BigEndian.AppendUint64([]byte(duePrefix(a.late)), uint64(a.due)), a.id[:]...)
 }
 
 // firstAppointment passes over those of the records that are being looked for.
-func firstAppointment(tx store.Reader, underWay *sync.Map) (first appointment, found bool) {
-	const prefix = metakey.CheckDuePrefix
+func firstAppointment(tx store.Reader, late bool, underWay *sync.Map) (first appointment, found bool) {
+	prefix := duePrefix(late)
 	tx.Ascend(store.Meta, []byte(prefix), []byte(prefix+"\xff"), func(key, _ []byte) bool {
 		key = key[len(prefix):]
-		first = appointment{int64(binary.BigEndian.Uint64(key)), posting.ID(key[8:])}
+		first = appointment{int64(binary.BigEndian.Uint64(key)), posting.ID(key[8:]), late}
 		_, taken := underWay.Load(first.id)
 		found = !taken
 		return taken

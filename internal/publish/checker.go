@@ -63,18 +63,24 @@ func (k *checker) run(ctx context.Context) {
 
 // awaitNext returns an appointment that is due, or waits until one may be.
 func (k *checker) awaitNext(ctx context.Context) (next appointment, due bool) {
-	var found bool
-	_ = k.publisher.Store.View(func(tx store.Reader) error { // a failed store has nothing to check
-		next, found = firstAppointment(tx, &k.underWay)
-		return nil
-	})
-	var alarm <-chan time.Time
-	if found {
+	var waits []time.Duration
+	for _, late := range []bool{false, true} {
+		found := store.Peek(k.publisher.Store, func(tx store.Reader) (found bool) { // a failed store has none
+			next, found = firstAppointment(tx, late, &k.underWay)
+			return found
+		})
+		if !found {
+			continue
+		}
 		wait := time.UnixMicro(next.due).Sub(k.publisher.Verifier.Now())
-		if wait <= 0 || wait > recheck.LongestWait+k.publisher.Rules.Period {
+		if wait <= 0 || !late && wait > recheck.LongestWait+k.publisher.Rules.Period {
 			return next, true
 		}
-		alarm = time.After(min(wait, longestNap))
+		waits = append(waits, wait)
+	}
+	var alarm <-chan time.Time
+	if len(waits) > 0 {
+		alarm = time.After(min(slices.Min(waits), longestNap))
 	}
 	select {
 	case <-alarm:
@@ -117,9 +123,16 @@ func (k *checker) attend(ctx context.Context, c *check, record *posting.Record) 
 		outcome = p.mend(ctx, c, record, findings)
 	}
 	now := p.Verifier.Now()
-	more = c.Plan.Note(findings, c.ageAt(now))
+	more = c.Plan.Note(findings, c.ageAt(now)) || p.looksForGood(record) && c.Plan.Prolong(c.ageAt(now))
 	if outcome == needsSlot {
 		c.Plan.Due = c.ageAt(p.slotsLapseAt(time.UnixMicro(c.Saved).Add(c.Plan.Due)))
 	}
 	return more && outcome != superseded
+}
+
+// looksForGood reports whether a record's check outlasts its first day. That of a delete would keep what the post
+// said, and those of apps would fill a gateway's disk.
+func (p *Publisher) looksForGood(record *posting.Record) bool {
+	_, ours := p.secretOf(record.Author)
+	return ours && (record.Kind == posting.Post || record.Kind == posting.Profile && !record.IsRemoval())
 }

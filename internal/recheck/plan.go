@@ -2,10 +2,12 @@
 //
 // Those who acknowledged the record may have been liars, and their disks may go back. So every shard gets one look
 // before the record is due, a few get another after a minute, and all do after an hour and a day.
+// A plan that is prolonged goes on ever more seldom.
 package recheck
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -20,7 +22,9 @@ const (
 	firstPause = 2 * time.Second
 	// sampled is the number of shards in the look after a minute.
 	sampled = 2
-	// LongestWait exceeds any between two looks. A look that seems further off was planned by a wrong clock.
+	// lateGrowth is how much older a record is at each late look than at the one before.
+	lateGrowth = 4
+	// LongestWait exceeds any before a look that is not late. One that seems further off was planned by a wrong clock.
 	LongestWait = 2 * lastLook
 )
 
@@ -61,7 +65,7 @@ func (p *Plan) IsCard(site int) bool {
 func (p *Plan) Pick(age time.Duration) (sites []int) {
 	// A look that is late, or one of those at unconfirmed sites, stands for the looks that have fallen due.
 	last := p.Due - max(p.Pause, 1)
-	all := last < thirdLook && age >= thirdLook || last < lastLook && age >= lastLook
+	all := last < thirdLook && age >= thirdLook || last < lastLook && age >= lastLook || p.IsLate()
 	for i, site := range p.Sites {
 		if all || !site.Confirmed {
 			sites = append(sites, i)
@@ -123,3 +127,14 @@ func (p *Plan) Note(findings map[int]Finding, age time.Duration) (more bool) {
 	}
 	return false
 }
+
+// Prolong follows a last look. It adds a late one and reports true, unless some site has been given up.
+func (p *Plan) Prolong(age time.Duration) (more bool) {
+	for p.Due = lastLook; p.Due <= age && p.Due < math.MaxInt64/lateGrowth; {
+		p.Due *= lateGrowth
+	}
+	return p.IsLate() && p.Due > age
+}
+
+// IsLate reports whether the next look is one that Prolong has added.
+func (p *Plan) IsLate() bool { return p.Pause == 0 && p.Due > lastLook }

@@ -115,3 +115,18 @@ func TestWhatReplicasAnswersComeTo(t *testing.T) {
 		}
 	}
 }
+
+func TestAProlongedPlanLooksAtEverySiteEverMoreSeldom(t *testing.T) {
+	plan, held := NewPlan(make([]Site, 3)), map[int]Finding{0: Held, 1: Held, 2: Held}
+	var days []time.Duration
+	for plan.Note(held, plan.Due) {
+	}
+	for age := plan.Due; !plan.Note(held, age) && plan.Prolong(age); age = plan.Due {
+		if days = append(days, plan.Due/lastLook); len(plan.Pick(plan.Due)) != len(held) {
+			t.Errorf("the look after %v is not at every site", plan.Due)
+		}
+	}
+	if !slices.Equal(days[:4], []time.Duration{4, 16, 64, 256}) {
+		t.Errorf("it looks after %d days", days)
+	}
+}
