@@ -10,6 +10,9 @@
 
 **What failed.** Simply waiting for three also passed the seed, but left a virtual machine that has been stopped behind the time for longer, as `TestOneSampleEndsASuspend` showed.
 
-**What is left.** If the first peer to be heard after the jump has jumped alike, the time is wrong until the next is heard.
+**A second cause.** If the first peer to be heard after the jump had jumped alike, the wrong time still counted as confirmed, because the samples that were set aside counted as its witnesses. They no longer do, so a post waits for its date.
+A virtual machine that has been stopped now needs as many samples before it posts as a peer that starts. `TestOnePeerThatJumpedAlikeConfirmsNoTime` fails without that.
+
+**What is left.** Among five members or fewer, two clocks are enough to confirm a time until the next is heard.
 
 **Test.** `TestAPeerThatJumpedAlikeDoesNotPassForASuspend`.

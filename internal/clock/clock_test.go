@@ -204,3 +204,19 @@ func TestClocksThatAllDifferConfirmTheirMedian(t *testing.T) {
 		}
 	})
 }
+
+func TestOnePeerThatJumpedAlikeConfirmsNoTime(t *testing.T) {
+	const far = 400 * 24 * time.Hour
+	synctest.Test(t, func(t *testing.T) {
+		d := newDevice(0)
+		d.Expect(10)
+		d.hear(make([]time.Duration, 9)...)
+		d.off = far
+		if d.hear(far); d.Confirmed() {
+			t.Errorf("a time that is off by %v is confirmed", time.Until(d.Now()))
+		}
+		if d.hear(far, 0); !d.Confirmed() || time.Until(d.Now()) != 0 {
+			t.Error("the right time is not confirmed again")
+		}
+	})
+}
