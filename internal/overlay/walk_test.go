@@ -60,10 +60,10 @@ func TestWorkMovesOffAContactThatIsShortOfUpload(t *testing.T) {
 		defer calls.Wait()
 		drawn := 0
 		for range 100 {
-			if slices.Contains(client.Contacts(pos, searchPaths), quickest) {
+			if slices.Contains(client.Contacts(pos, ring.Confirming), quickest) {
 				w.t.Fatal("it is still among the first to be asked")
 			}
-			drawn += btoi(slices.Contains(client.Among(ring.Arc{From: pos, To: pos - 1}, searchPaths), quickest))
+			drawn += btoi(slices.Contains(client.Among(ring.Arc{From: pos, To: pos - 1}, ring.Confirming), quickest))
 		}
 		if drawn > 10 {
 			w.t.Errorf("it is drawn %d times in 100", drawn)
@@ -77,11 +77,11 @@ func TestASparingLookupWidensOnceItIsNeeded(t *testing.T) {
 		w.prepared(40, 1)
 		client, needed := w.peers[40], make(chan struct{})
 		sparing := RouteOptions{Class: transport.Search, Sparing: true, Needed: needed}
-		if n := len(client.routes(w.position(), sparing)); n != searchPaths {
+		if n := len(client.routes(w.position(), sparing)); n != ring.Confirming {
 			t.Errorf("%d routes while sparing", n)
 		}
 		close(needed)
-		if n := len(client.routes(w.position(), sparing)); n != searchPaths+1 {
+		if n := len(client.routes(w.position(), sparing)); n != ring.Confirming+1 {
 			t.Errorf("%d routes once needed", n)
 		}
 	})

@@ -20,7 +20,7 @@ func (r *roster) hasStandbys() bool {
 // confirms is enough, for a word that a whole answer rests on.
 func (r *roster) confirms(which func(overlay.Route) bool) bool {
 	isOwn := func(route overlay.Route) bool { return route.Local && which(route) }
-	hasFourth := Count(r.routes, which) > ring.Quorum || slices.ContainsFunc(r.routes, isOwn)
+	hasFourth := Count(r.routes, which) >= ring.Confirming || slices.ContainsFunc(r.routes, isOwn)
 	return r.enough(which) && (hasFourth || !r.hasStandbys())
 }
 
@@ -28,14 +28,14 @@ func (r *roster) confirms(which func(overlay.Route) bool) bool {
 // even beside three liars. A network without standbys has nobody to confirm a quorum, and asks for no more.
 func (t *Tally[T]) Confirmed(group []Answer[T]) bool {
 	return !t.roster.hasStandbys() || t.roster.confirms(func(route overlay.Route) bool {
-		return Count(group, func(a Answer[T]) bool { return naming(a.From, overlay.RoutePeers)(route) }) > ring.Quorum
+		return Count(group, func(a Answer[T]) bool { return naming(a.From, overlay.RoutePeers)(route) }) >= ring.Confirming
 	})
 }
 
 // NeedsToConfirm is Needs, for a word that whole answers will rest on.
 func (t *Tally[T]) NeedsToConfirm() int {
 	if t.roster.hasStandbys() {
-		return ring.Quorum + 1
+		return ring.Confirming
 	}
 	return t.Needs()
 }

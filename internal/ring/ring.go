@@ -13,6 +13,10 @@ const Replicas = 5
 // Quorum is the number of replicas that save a write or answer a read.
 const Quorum = 3
 
+// Confirming is the number of peers whose word a whole answer takes, be it a page, a route, an outline or a vote.
+// A quorum of liars meets by chance in any large network.
+const Confirming = Quorum + 1
+
 // Voters is the number of storing peers, from a position onwards, most of whom must agree on its replicas.
 const Voters = 9
 

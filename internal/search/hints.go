@@ -15,9 +15,6 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// An outline stands in for the holders' pages, so like those it takes more than three peers, who may be liars.
-const agreeingOutlines = ring.Quorum + 1
-
 // witnesses is the number of contacts whose routes a reader relies on.
 const witnesses = 2
 
@@ -73,7 +70,7 @@ func (h *hints) note(home ring.Position, route overlay.Route, asked time.Time) {
 	}
 	if advice.Outline != nil && !t.local && len(t.outlines) < hot.Paths {
 		t.outlines, t.local = append(t.outlines, hot.OutlineOf(*advice.Outline, advice.Lanes, asked)), route.Local && len(t.outlines) == 0
-		if t.local || len(t.outlines) == agreeingOutlines {
+		if t.local || len(t.outlines) == ring.Confirming {
 			close(t.witnessed)
 		}
 	}
@@ -86,12 +83,12 @@ func (h *hints) get(home ring.Position) termHints {
 	return *h.of(home)
 }
 
-// outline returns the term's outline, if it can be relied on.
+// outline returns the term's outline, if it is sure enough to stand in for the holders' pages.
 func (t termHints) outline(home shard.Shard) (hot.Outline, bool) {
 	if t.local {
 		return hot.Agreed(home, t.outlines, 1)
 	}
-	return hot.Agreed(home, t.outlines, agreeingOutlines)
+	return hot.Agreed(home, t.outlines, ring.Confirming)
 }
 
 // lookUp looks up a term's home for a search, and shows each route to the search's hints. A later

@@ -98,10 +98,7 @@ func (g *gather) merge() gathered {
 	if !doubtful {
 		pages = sure
 	}
-	got, isConfirmed := g.mergePages(pages, pages, g.convincing), false
-	if !doubtful {
-		got, isConfirmed = g.confirm(got, pages)
-	}
+	got, isConfirmed := g.bestOf(pages, doubtful)
 	has := func(f flaw, found bool) {
 		if found {
 			got.flaw = max(got.flaw, f)
@@ -115,7 +112,7 @@ func (g *gather) merge() gathered {
 	// Four pages that list a result overrule its marks. Three may have agreed to show a deleted post.
 	if doubted := g.markedResults(got.marks); len(doubted) > 0 {
 		backers := vouching(pages, doubted)
-		if rest := g.mergePages(backers, pages, g.confirmed); rest.flaw == flawless && len(backers) > ring.Quorum {
+		if rest := g.mergePages(backers, pages, g.confirmed); rest.flaw == flawless && len(backers) >= ring.Confirming {
 			got = rest
 		} else {
 			has(contested, quorum.Count(heard, func(p rankedPage) bool { return p.marksAny(doubted) }) == 1)
@@ -137,12 +134,17 @@ func (g *gather) merge() gathered {
 	return got
 }
 
-// confirm returns as much of a quorum's page as is confirmed, or all of it and false. A page that would
+// bestOf returns as much of a quorum's page as is confirmed, or all of it and false. A page that would
 // leave nothing of it confirms nothing, or one liar could keep every result from the answer.
-func (g *gather) confirm(byQuorum gathered, pages []rankedPage) (gathered, bool) {
-	got := g.mergePages(pages, pages, g.confirmed)
-	isEmptied := got.flaw > byQuorum.flaw && len(got.handovers) == 0 && g.matchesAbove(got.floor) == 0
-	if !got.usable() || isEmptied {
+func (g *gather) bestOf(pages []rankedPage, doubtful bool) (gathered, bool) {
+	got := gathered{flaw: noQuorum}
+	if !doubtful {
+		got = g.mergePages(pages, pages, g.confirmed)
+	}
+	if got.flaw == flawless || got.usable() && len(got.handovers)+g.matchesAbove(got.floor) > 0 {
+		return got, true
+	}
+	if byQuorum := g.mergePages(pages, pages, g.convincing); !got.usable() || got.flaw > byQuorum.flaw {
 		return byQuorum, false
 	}
 	return got, true
@@ -263,7 +265,7 @@ func (g *gather) convincing(pages []rankedPage, outOf int) bool {
 // confirmed is the standard for a whole answer. An admission is part of a write, which goes by a quorum.
 func (g *gather) confirmed(pages []rankedPage, outOf int) bool {
 	lookedUp := quorum.Count(pages, func(p rankedPage) bool { return g.holders.Has(p.From) })
-	return g.convincing(pages, outOf) && (g.read.Admitting || lookedUp > ring.Quorum || g.Confirmed(answersOf(pages)))
+	return g.convincing(pages, outOf) && (g.read.Admitting || lookedUp >= ring.Confirming || g.Confirmed(answersOf(pages)))
 }
 
 func answersOf(pages []rankedPage) []pageAnswer {

@@ -66,7 +66,7 @@ func (g *gather) supportOf(pages []rankedPage, got *gathered) (s support) {
 // answersFor reports whether any of this shard's holders has listed a post, or marked it. A mark lapses once so
 // many pages lack the tombstone that one is honest, since a lane also marks the live posts that its rival has.
 func (g *gather) answersFor(r *posting.Record, pages int) bool {
-	isMarked := pages <= ring.Quorum && slices.Contains(g.markers.of(r), g.read.Shard)
+	isMarked := pages < ring.Confirming && slices.Contains(g.markers.of(r), g.read.Shard)
 	return isMarked || slices.Contains(g.received, refOf(r))
 }
 

@@ -14,13 +14,10 @@ import (
 )
 
 const (
-	// It takes toShow votes for a candidate to be a result, and toOmit without it for it to be none.
-	// Three liars can do neither.
-	toShow, toOmit = ring.Quorum + 1, ring.Quorum + 1
+	// It takes Fewest votes for a candidate to be a result, and as many without it for it to be none.
+	Fewest = ring.Confirming
 	// Most is the votes of a full ballot, which never do both.
 	Most = 6
-	// Fewest is the votes that can prove anything.
-	Fewest = toOmit
 	// Ample votes still count with a reader that does not know one of the voters.
 	Ample = Fewest + 1
 )
@@ -44,7 +41,7 @@ func (o *Outcome) ShowsOrder(first, second wire.Ref) bool {
 	b := o.counted
 	i, j := slices.Index(b.Candidates, first), slices.Index(b.Candidates, second)
 	both := quorum.Count(b.Votes, func(v wire.Vote) bool { return lists(v, i) && lists(v, j) })
-	return both >= min(toOmit, votesFor(b, j))
+	return both >= min(Fewest, votesFor(b, j))
 }
 
 // Count returns the outcome of the holders' votes in a genuine ballot, and false if they are too few.
@@ -57,13 +54,13 @@ func Count(b wire.Ballot, content shard.Content, holders lease.Set) (Outcome, bo
 	for i, ref := range b.Candidates[:end] {
 		switch votes := votesFor(b, i); {
 		case ref.Order() < o.Floor.Order():
-		case votes >= toShow:
+		case votes >= Fewest:
 			o.Results = append(o.Results, ref)
 		case content != shard.Posts:
 			if !isSettled(b, ref.Order()) {
 				return Outcome{}, false
 			}
-		case len(b.Votes)-votes < toOmit: // mostly a post that is still on its way to the others
+		case len(b.Votes)-votes < Fewest: // mostly a post that is still on its way to the others
 			o.AsOf = earlier(o.AsOf, posting.FirstAt(ref.Order()).Time().Add(-posting.ClockSlack))
 		}
 	}
@@ -98,12 +95,12 @@ func isSettled(b wire.Ballot, order uint64) bool {
 		if ref.Order() != order {
 			continue
 		}
-		if votesFor(b, i) >= toShow {
+		if votesFor(b, i) >= Fewest {
 			return true
 		}
 		lacking = slices.DeleteFunc(lacking, func(v wire.Vote) bool { return lists(v, i) })
 	}
-	return len(lacking) >= toOmit
+	return len(lacking) >= Fewest
 }
 
 func earlier(a, b time.Time) time.Time { return slices.MinFunc([]time.Time{a, b}, time.Time.Compare) }

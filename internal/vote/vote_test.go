@@ -57,7 +57,7 @@ func TestHostileHoldersAndRelaysNeitherHideNorBringBack(t *testing.T) {
 		}
 		b := ballotOf(all, lists...)
 		rng.Shuffle(len(b.Votes), func(i, j int) { b.Votes[i], b.Votes[j] = b.Votes[j], b.Votes[i] })
-		b.Votes = b.Votes[:toOmit+rng.IntN(4)]
+		b.Votes = b.Votes[:Fewest+rng.IntN(4)]
 		o, ok := Count(b, shard.Posts, holders)
 		if !ok || !storm.IsGenuine(b) || noon.Sub(o.AsOf) > 10*time.Second {
 			continue
