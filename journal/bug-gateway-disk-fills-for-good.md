@@ -7,14 +7,16 @@
 **Cause.** Receipts, permits, notes about each key, profiles seen and held writes were all kept for ever.
 
 **Fix.** A write that finds the store full erases the older half of the receipts, and is tried again. A key with no receipt, write or recheck left is erased too, and is then as new as on another gateway.
-Profiles go only once they outweigh the receipts. A write that finds the outbox full cancels the oldest unsent held one, which nobody could have confirmed there.
+The notes of submitted profiles go only once they outweigh the receipts. A write that finds the outbox full cancels the oldest unsent held one, which nobody could have confirmed there.
 
-**Cost.** The receipt of an old post gets a 404. A key that is forgotten between `prepare` and its write must prepare again. A gateway that has forgotten its profiles no longer guards against older ones, which the module does for itself.
+**Cost.** The receipt of an old post gets a 404. A key that is forgotten between `prepare` and its write must prepare again. Without its note, the repeat of a profile that has since been replaced gets a 409.
 
 **No fix for request ids.** A bounded store that takes any number of ids must confuse a used one with a new one, and then makes a second post or refuses a first. It refuses.
 They are kept to a million, computed to be about half of the disk, so they stop only the posts that bring another.
 
+**Built and removed** (f9dbe7b8). It forgot the profiles that it had seen too. That kept the disk from filling, but let a profile go back, so they stay, and enough of them still fill it.
+
 **Also left.** A held post that has partly been sent keeps its place until its key deletes it.
 
-**Tests.** `TestAFullGatewayMakesRoom`, `TestStrangersKeysAndProfilesDoNotFillAGatewayForGood`, `TestAGatewayThatMakesRoomLosesNoPendingWriteAndDoublesNoPost`, `TestHeldPostsGiveUpTheirPlacesInAFullOutbox`.
+**Tests.** `TestAFullGatewayMakesRoom`, `TestStrangersKeysAndEditsDoNotFillAGatewayForGood`, `TestAGatewayThatMakesRoomLosesNoPendingWriteAndDoublesNoPost`, `TestHeldPostsGiveUpTheirPlacesInAFullOutbox`.
 Expected to fail: `TestKnownBugAFullGatewayKeepsEveryRequestID`.

@@ -2,7 +2,6 @@ package account
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -39,7 +38,8 @@ func (a *Account) RequestIDs() int {
 }
 
 // MakeRoom is for a gateway, whose store strangers fill. It erases the older half of the receipts, and each key that
-// then has nothing here, which is thus as new as on another gateway. Pending writes and request ids stay.
+// then has nothing here, which is thus as new as on another gateway.
+// Pending writes, request ids and the profiles seen stay, since right answers rest on them.
 func (a *Account) MakeRoom() error {
 	_, err := unlessStalled(a, func() (any, error) {
 		submitting := <-a.submitters
@@ -50,7 +50,7 @@ func (a *Account) MakeRoom() error {
 		}
 		return nil, store.UpdateFromReserve(a.store, func(w store.Writer) error {
 			publish.AddAuthorsWithWork(w, busy)
-			return cmp.Or(forgetProfiles(w, busy), forgetOldReceipts(w), forgetIdleApps(w, busy))
+			return cmp.Or(forgetEdits(w), forgetOldReceipts(w), forgetIdleApps(w, busy))
 		})
 	})
 	return err
@@ -80,14 +80,13 @@ func forgetIdleApps(w store.Writer, busy map[posting.Key]bool) error {
 	return deleteAll(w, store.Meta, notes)
 }
 
-// forgetProfiles erases those seen, and the notes of those submitted, once they take more room than the receipts.
-func forgetProfiles(w store.Writer, busy map[posting.Key]bool) error {
+// forgetEdits erases the notes of the profiles that were submitted, once they take more room than the receipts.
+func forgetEdits(w store.Writer) error {
 	edits := []byte(metakey.EditPrefix)
-	if bytesUnder(w, store.Profiles, nil)+bytesUnder(w, store.Meta, edits) <= bytesUnder(w, store.Receipts, nil) {
+	if bytesUnder(w, store.Meta, edits) <= bytesUnder(w, store.Receipts, nil) {
 		return nil
 	}
-	seen := slices.DeleteFunc(keysUnder(w, store.Profiles, nil), func(key []byte) bool { return busy[posting.Key(key)] })
-	return cmp.Or(deleteAll(w, store.Profiles, seen), deleteAll(w, store.Meta, keysUnder(w, store.Meta, edits)))
+	return deleteAll(w, store.Meta, keysUnder(w, store.Meta, edits))
 }
 
 func bytesUnder(tx store.Reader, table store.Table, prefix []byte) (size int) {

@@ -34,7 +34,7 @@ func (s narrowStore) Update(change func(store.Writer) error) error {
 	})
 }
 
-func TestStrangersKeysAndProfilesDoNotFillAGatewayForGood(t *testing.T) {
+func TestStrangersKeysAndEditsDoNotFillAGatewayForGood(t *testing.T) {
 	for name, narrow := range map[string]narrowStore{
 		"permits": {table: store.Meta, prefix: metakey.PermitPrefix},
 		"edits":   {table: store.Meta, prefix: metakey.EditPrefix},
@@ -51,8 +51,8 @@ func TestStrangersKeysAndProfilesDoNotFillAGatewayForGood(t *testing.T) {
 						t.Fatalf("profile %d is %q: %v", i, receipt.State, err)
 					}
 				}
-				if seen := narrow.Count(store.Profiles); seen > 10 {
-					t.Errorf("%d profiles are kept", seen)
+				if seen := narrow.Count(store.Profiles); seen != 20 {
+					t.Errorf("only %d profiles are kept, so the others could go back", seen)
 				}
 			})
 		})
