@@ -50,11 +50,13 @@ func (c *committer) Check() error {
 	if err := c.Medium.Check(); !errors.Is(err, errLogGone) || c.Stalled() {
 		return err
 	}
-	return c.alone(func() error {
-		tx, err := c.begin()
-		if err != nil {
-			return err
-		}
-		return tx.Commit(c.Synced())
-	})
+	return c.alone(c.commitNothing)
+}
+
+func (c *committer) commitNothing() error {
+	tx, err := c.begin()
+	if err != nil {
+		return err
+	}
+	return tx.Commit(c.Synced())
 }

@@ -65,9 +65,9 @@ type batch struct {
 func (b *batch) fits(need Need) bool { return b.tx.Fits(b.totals.Bytes-b.syncedBytes, need) }
 
 // On returns the store that m holds.
-func On(m Medium) Store {
-	return &committer{Medium: m, turn: make(chan struct{}, 1)}
-}
+func On(m Medium) Store { return newCommitter(m) }
+
+func newCommitter(m Medium) *committer { return &committer{Medium: m, turn: make(chan struct{}, 1)} }
 
 func (c *committer) Count(t Table) int {
 	if t >= TableCount {

@@ -126,6 +126,7 @@ func (f *file) beginTx(writable bool) (*bolt.Tx, error) {
 }
 
 func (f *file) Close() error {
+	f.scrubber.alarm.Stop()
 	f.readers.Lock()
 	defer f.readers.Unlock()
 	var err error

@@ -68,7 +68,7 @@ func Open(path string, options Options) (Store, error) {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, classify(err)), f.lock.Close())
 	}
 	f.onFailure = options.Failed
-	return On(f), nil
+	return f.scrubbingWhenQuiet(), nil
 }
 
 func (f *file) open(path string) error {

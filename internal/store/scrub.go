@@ -14,9 +14,33 @@ const scrubInterval = time.Minute
 type scrubber struct {
 	due  bool // An entry has been deleted or replaced since the last scrub.
 	next time.Time
+	// alarm makes a commit for a scrub that no update brings.
+	alarm *time.Timer
 }
 
 func (s *scrubber) wanted() bool { return s.due && !time.Now().Before(s.next) }
+
+// remind is called as a commit ends.
+func (s *scrubber) remind() {
+	if s.due {
+		s.alarm.Reset(scrubInterval)
+	}
+}
+
+// scrubbingWhenQuiet returns the file's store.
+func (f *file) scrubbingWhenQuiet() Store {
+	c := newCommitter(f)
+	f.scrubber.alarm = time.AfterFunc(scrubInterval, func() {
+		_ = c.alone(func() error { // Check reports a store that has failed.
+			if !f.scrubber.wanted() {
+				return nil
+			}
+			return c.commitNothing()
+		})
+	})
+	f.scrubber.alarm.Stop()
+	return c
+}
 
 // scrub zeroes the free pages and the log. No reader from before the last commit may be left: it could still be using them.
 func (f *file) scrub() error {

@@ -82,6 +82,7 @@ func (w *fileWriter) withinLimit(more int64, need Need) bool {
 
 func (w *fileWriter) Commit(sums Totals) error {
 	f := w.file
+	defer f.scrubber.remind()
 	w.next.totals = sums
 	w.next.commits++
 	small := len(w.record) > recordHeaderBytes && !f.outdated && !f.scrubber.wanted() && !f.log.gone() && w.claimRoom()
