@@ -1,14 +1,11 @@
 package transport
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
-func TestKnownBugOnePeerThatSpacesOutAReplyMakesALinkSeemThin(t *testing.T) {
+func TestOnePeerThatSpacesOutAReplyMakesNoLinkSeemThin(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		reader, honest, slow := n.start(0, unlimited), n.start(1, unlimited), n.start(2, unlimited)
 		slow.socket.bitsPerSecond = 100_000
@@ -18,12 +15,15 @@ func TestKnownBugOnePeerThatSpacesOutAReplyMakesALinkSeemThin(t *testing.T) {
 			}
 			return reader.Thin()
 		}
-		knownbug.Always(t, func() error {
+		for range 3 {
 			if seemsThinAfter(slow) {
-				return errors.New("one reply has made a quick link seem thin")
+				t.Fatal("one peer has made a quick link seem thin")
 			}
-			return nil
-		})
+		}
+		second := n.start(3, unlimited)
+		if second.socket.bitsPerSecond = 100_000; !seemsThinAfter(second) {
+			t.Error("two peers' slow replies in a row show no thin link")
+		}
 		if seemsThinAfter(honest) {
 			t.Error("that outlasts another peer's reply")
 		}
