@@ -39,7 +39,7 @@ const (
 
 	flagPublic, flagSparse, flagFar, flagWide, flagSmallShards = 1, 2, 4, 8, 16
 
-	flagClosed = 32
+	flagClosed, flagFewPlaces = 32, 64
 )
 
 // ErrRules reports rules that are malformed or out of bounds.
@@ -53,6 +53,8 @@ type Rules struct {
 	Work   int           // proof-of-work bits that a key needs
 	Public bool          // places follow from addresses, not from keys
 	Closed bool          // peers answer only those who have its secret
+	// FewPlaces gives an IPv6 /32 only 256 places. Public networks that earlier releases founded lack it.
+	FewPlaces bool
 	// Sparse keeps even a small network's tables partial, so that it routes as a large one does.
 	Sparse bool
 	// Far and Wide give a small network the costs of a full one, to measure them. With Far a peer's own
@@ -102,12 +104,15 @@ func (r Rules) Encode() []byte {
 	if r.Closed {
 		flags |= flagClosed
 	}
+	if r.FewPlaces {
+		flags |= flagFewPlaces
+	}
 	return append(b, byte(r.Work), flags)
 }
 
 // Decode reverses Encode and checks the result.
 func Decode(b []byte) (Rules, error) {
-	if len(b) != rulesBytes || b[0] != rulesVersion || b[30] >= flagClosed<<1 {
+	if len(b) != rulesBytes || b[0] != rulesVersion || b[30] >= flagFewPlaces<<1 {
 		return Rules{}, fmt.Errorf("%w: unknown format", ErrRules)
 	}
 	r := Rules{
@@ -121,6 +126,7 @@ func Decode(b []byte) (Rules, error) {
 		Far:    b[30]&flagFar != 0,
 		Wide:   b[30]&flagWide != 0,
 
+		FewPlaces:   b[30]&flagFewPlaces != 0,
 		SmallShards: b[30]&flagSmallShards != 0,
 	}
 	if err := r.Check(); err != nil {
@@ -140,7 +146,11 @@ func (r Rules) Position(p peerid.Peer) ring.Position {
 		return ring.Place("subnet", r.Nonce[:], ip[:3])
 	}
 	ip := p.Addr.Addr().As16()
-	return ring.Place("subnet", r.Nonce[:], ip[:6])
+	place := ring.Place("subnet", r.Nonce[:], ip[:6])
+	if r.FewPlaces { // anyone can get a /32, with its 65,536 subnets
+		return ring.Place("allocation", r.Nonce[:], ip[:4], []byte{byte(place)})
+	}
+	return place
 }
 
 // reserved are the blocks of RFC 6890 that look public. Carriers, VPNs and sandboxes put them on interfaces.

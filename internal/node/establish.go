@@ -134,8 +134,9 @@ func foundingRules(ctx context.Context, cfg *Config) (network.Rules, error) {
 	}
 	rules := network.Rules{
 		Rate: cmp.Or(cfg.Rate, network.DefaultRate), Period: cmp.Or(cfg.Period, network.DefaultPeriod),
-		Work: *cmp.Or(cfg.Work, new(network.DefaultWork)), Public: public, SmallShards: cfg.SmallShards,
-		Closed: cfg.Closed,
+		Work: *cmp.Or(cfg.Work, new(network.DefaultWork)), Public: public, FewPlaces: public,
+		SmallShards: cfg.SmallShards,
+		Closed:      cfg.Closed,
 	}
 	if cfg.ClientOnly {
 		return rules, api.Errorf(api.ErrInvalid, "a client-only peer cannot found a network; give it a peer to join")
