@@ -52,14 +52,7 @@ func (o *Overlay) keepGauging() {
 		}
 		stores := o.storing()
 		o.mu.Unlock()
-		switch {
-		case !stores:
-			async.Sleep(o.ctx, regaugeAsClient)
-		case reading.Settled && reading.OfUsual < leaveBelow:
-			o.leaveOnceSpared()
-		default:
-			async.Sleep(o.ctx, regaugeAsMember)
-		}
+		o.liveBy(reading, stores)
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -69,29 +62,44 @@ func (o *Overlay) keepGauging() {
 // gauge measures the link until the budget fits it, or there is no sign that it does not.
 func (o *Overlay) gauge() upload.Reading {
 	for round := 0; ; round++ {
-		o.mu.Lock()
-		partners := o.contacts.sample(o.rng, gaugePartners)
-		o.mu.Unlock()
-		reading := o.ep.GaugeLink(o.ctx, partners)
+		reading := o.ep.GaugeLink(o.ctx, o.drawPartners(gaugePartners))
 		if reading.Settled || !reading.Lowered || !async.Sleep(o.ctx, backoff(upkeepPause, upkeepTime, round)) {
 			return reading
 		}
 	}
 }
 
-// leaveOnceSpared gives up when the next reading is due.
-func (o *Overlay) leaveOnceSpared() {
-	for range regaugeAsMember / upkeepTime {
-		if fellows := o.settledFellows(); fellows != nil {
-			spared := o.allStay(fellows)
-			o.mu.Lock()
-			o.baseline().EndFarewell()
-			o.setTooThin(spared)
-			o.mu.Unlock()
+// liveBy acts on a reading until the next is due. One without proof holds only while the link passes no pair.
+func (o *Overlay) liveBy(reading upload.Reading, stores bool) {
+	lasts := regaugeAsClient
+	if stores {
+		lasts = regaugeAsMember
+	}
+	passes := func(p peerid.Peer) bool { return o.ep.PassesPair(o.ctx, p) }
+	for due := time.Now().Add(lasts); time.Now().Before(due); {
+		if stores && reading.Settled && reading.OfUsual < leaveBelow {
+			o.leaveIfSpared()
 		}
-		if !async.Sleep(o.ctx, upkeepTime) {
+		if !async.Sleep(o.ctx, min(upkeepTime, time.Until(due))) ||
+			reading.Lowered && !reading.Proven && slices.ContainsFunc(o.drawPartners(1), passes) {
 			return
 		}
+	}
+}
+
+func (o *Overlay) drawPartners(n int) []peerid.Peer {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.contacts.sample(o.rng, n)
+}
+
+func (o *Overlay) leaveIfSpared() {
+	if fellows := o.settledFellows(); fellows != nil {
+		spared := o.allStay(fellows)
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.baseline().EndFarewell()
+		o.setTooThin(spared)
 	}
 }
 

@@ -103,6 +103,12 @@ func (e *Endpoint) GaugeLink(ctx context.Context, partners []peerid.Peer) upload
 	return e.outflow.FitLink(e.now(), samples)
 }
 
+// PassesPair reports whether a partner can time one pair, so that GaugeLink may now get a reading.
+func (e *Endpoint) PassesPair(ctx context.Context, partner peerid.Peer) bool {
+	sample, err := e.sendPair(ctx, partner)
+	return err == nil && sample.Speed > 0
+}
+
 func (e *Endpoint) sendPair(ctx context.Context, to peerid.Peer) (upload.Sample, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxResendDelay)
 	defer cancel()

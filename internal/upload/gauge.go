@@ -29,6 +29,8 @@ type Reading struct {
 	Settled bool
 	// Lowered says that the budget is less than was set.
 	Lowered bool
+	// Proven says that the samples show a speed. Otherwise the link may be wide, and lose much for a while.
+	Proven bool
 	// OfUsual is the budget as a part of most partners', or of what was set if that is less.
 	OfUsual float64
 }
@@ -113,7 +115,10 @@ func (s *Scheduler[T]) FitLink(now time.Duration, samples []Sample) Reading {
 	s.gauge.level = level
 	s.credit.resize(budget)
 	usual := highest(samples, len(samples)/2+1, func(s Sample) float64 { return s.Budget })
-	return Reading{Settled: level == fitting, Lowered: level < set, OfUsual: level / min(max(usual, level), set)}
+	return Reading{
+		Settled: level == fitting, Lowered: level < set, Proven: proven > 0,
+		OfUsual: level / min(max(usual, level), set),
+	}
 }
 
 func provenBudget(samples []Sample, by int) float64 {

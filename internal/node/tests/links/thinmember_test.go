@@ -112,6 +112,25 @@ func TestAMemberOnAThinLinkStopsStoringUntilThatWidens(t *testing.T) {
 	})
 }
 
+// Such a link passes no pair, so it is taken for the thinnest.
+func TestAMemberSavesAndStoresSoonAfterHeavyLossHasEnded(t *testing.T) {
+	Long(t)
+	InEmptyWorld(t, withDefaultUpload, func(_ *testing.T, w *World) {
+		w.Grow(11)
+		home := fillHarbour(w)[0]
+		home.Host.SetLink(simnet.Link{Delay: HomeLink.Delay, Loss: 0.8})
+		postAtOnce(w, home, 3, 3)
+		for i := 0; i < 1200 && Must(home.Status(w.Ctx)).Role != api.Client; i++ {
+			time.Sleep(time.Second)
+		}
+		time.Sleep(80 * time.Second) // it measures once more, as a client
+		home.Host.SetLink(HomeLink)
+		time.Sleep(40 * time.Second)
+		w.Save(home, api.Draft{Text: "the ferry leaves our harbour every morning before seven"})
+		w.ComesToShow(20*time.Second, home, api.Storing)
+	})
+}
+
 func TestThinReplicasOfOneWordLeaveWithoutItsPosts(t *testing.T) {
 	Long(t)
 	InEmptyWorld(t, withDefaultUpload, func(t *testing.T, w *World) {
