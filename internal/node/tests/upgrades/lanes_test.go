@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,19 +18,19 @@ import (
 	"github.com/murmur-search/murmur/internal/store"
 )
 
-// testdata/make-lanes made these folders. Before 4fead28f, hand-overs had no seals.
+// testdata/make-lanes made these folders. Before 4fead28f, hand-overs had no seals and lanes were never folded.
 func TestEachReleasesHandoversOpenWholeAndPassToNewcomers(t *testing.T) {
-	for _, release := range []string{"8135c49", "e1afeaa", "4aacf34", "4fead28f"} {
+	for _, release := range []string{"8135c49", "e1afeaa", "4aacf34", "4fead28f", "4fead28f-folded"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
 			unpack("testdata/lanes-"+release+".tar.gz", dir)
-			synctest.Test(t, func(t *testing.T) { replaceUpgradedPeers(t, dir) })
+			synctest.Test(t, func(t *testing.T) { replaceUpgradedPeers(t, dir, strings.HasSuffix(release, "folded")) })
 		})
 	}
 }
 
-func replaceUpgradedPeers(t *testing.T, dir string) {
+func replaceUpgradedPeers(t *testing.T, dir string, folded bool) {
 	const upgraded, newcomers = 3, 5
 	posts := printed[api.Receipt](dir, "receipts.jsonl")
 	w, ahead := NewWorld(t, 0, 0), time.Until(posts[0].Time.Add(time.Hour))
@@ -39,8 +40,8 @@ func replaceUpgradedPeers(t *testing.T, dir string) {
 		cfg := node.Config{Conn: p.Host.Listen(), Wall: func() time.Time { return time.Now().Add(ahead) }}
 		if i < upgraded {
 			cfg.Store = Must(store.Open(filepath.Join(dir, fmt.Sprint(i), "store.db"), store.Options{}))
-			if n := postsInLanes(cfg.Store); n < len(posts)/2 {
-				t.Fatalf("only %d posts lie in lanes", n)
+			if n, closed := entriesInLanes(cfg.Store); n < len(posts)/2 || folded && closed == 0 {
+				t.Fatalf("only %d entries lie in lanes, and %d lanes are closed", n, closed)
 			}
 		} else {
 			w.Settle()
@@ -57,15 +58,19 @@ func replaceUpgradedPeers(t *testing.T, dir string) {
 	w.Expect("flare", posts...)
 }
 
-func postsInLanes(st store.Store) (n int) {
+func entriesInLanes(st store.Store) (n, closures int) {
 	Must(0, st.View(func(tx store.Reader) error {
-		tx.Ascend(store.Postings, nil, nil, func(_, value []byte) bool {
+		tx.Ascend(store.Postings, nil, nil, func(key, value []byte) bool {
 			if shard.Value(value).Shard(0).LaneBits > 0 {
 				n++
+			}
+			_, id := shard.SplitKey(key)
+			if h, _ := shard.HandoverOf(id); h.IsClosure() {
+				closures++
 			}
 			return true
 		})
 		return nil
 	}))
-	return n
+	return n, closures
 }
