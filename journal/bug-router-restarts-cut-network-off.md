@@ -32,4 +32,8 @@ In ten runs of each of eight cases, all answers were whole 10 to 68 s after the 
 **What is left.** Three mornings of 3,000 took 107 to 121 s from the last waking, until [one lender would do](bug-everybody-answers-and-nobody-saves.md).
 `orphaned`, `tableIsEveryone`, `leftBehind` and `isLatest` stay. Each gives a level while some members are silent, which this rule never does.
 
+On real routers, two movers of three stayed down in 6 of 16 networks while the provider's stale ARP entries still delivered to the old addresses. With those entries flushed, 16 of 16 were whole within 36 s.
+A packet to an old address leaves an entry in the NAT, which then gives everything for that partner the old source. The peers' own calls keep the entry alive, and both send their replies to dead addresses.
+Replying to a forwarded address would not help, since no forwarding can be proven. Not tried: two minutes of silence, or a new port.
+
 **Tests.** `TestMoversBehindNATsThatChangePortsFindEachOther`, `TestADeathWhileThreeOfFiveChangeSubnetsLeavesNoFlag`, `TestANetworkComesBackAfterRoutersRestartWithNewAddresses`, `TestSleepersThatWakeInAnyOrderBecomeOneNetwork`, `TestWhatASearchCallsFor`, `TestARevivalForgetsNoAbsentee` and `model/revive.pml`.
