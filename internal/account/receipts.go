@@ -17,7 +17,7 @@ func (a *Account) Receipt(ctx context.Context, encodedID string) (api.Receipt, e
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	if _, err := a.updateReceipt(ctx, id); err != nil { // offline, the last that it knows must do
+	if _, _, err := a.updateReceipt(ctx, id); err != nil { // offline, the last that it knows must do
 		return api.Receipt{}, Explained(err)
 	}
 	receipt, err := a.publisher.Receipt(id)
@@ -30,7 +30,7 @@ func (a *Account) post(ctx context.Context, post *posting.Record, origin publish
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	unchecked, err := a.updateReceipt(ctx, id)
+	unchecked, lost, err := a.updateReceipt(ctx, id)
 	if err != nil {
 		return api.Receipt{}, err
 	}
@@ -40,6 +40,7 @@ func (a *Account) post(ctx context.Context, post *posting.Record, origin publish
 	if !repeats && a.purges.mayYetTake(post) {
 		return api.Receipt{}, errPurgeHeld
 	}
+	origin.Lost = lost && !repeats // its delete may be lost too, and a mere retry must not undo that
 	receipt, err := a.publisher.Post(ctx, post, origin)
 	if repeats && errors.Is(err, api.ErrNotFound) {
 		return a.recoverReceipt(ctx, post.Author, id)
@@ -67,22 +68,22 @@ func bareReceipt(id posting.ID, state api.State) api.Receipt {
 }
 
 // updateReceipt asks what other devices have done to a post: deleted one that is saved here, or published one that was cancelled.
-// Any folder may have been copied. It reports whether a saved post is left without the network's word.
-func (a *Account) updateReceipt(ctx context.Context, id posting.ID) (unchecked bool, err error) {
+// Any folder may have been copied. It reports whether a saved post is left without the network's word, or is gone.
+func (a *Account) updateReceipt(ctx context.Context, id posting.ID) (unchecked, lost bool, err error) {
 	id = a.publisher.Current(id)
 	saved, authors := a.publisher.SavedPost(id) != nil, a.authors()
 	i := slices.IndexFunc(authors, id.By)
 	if i < 0 || !saved && !a.publisher.WasCancelled(id) {
-		return false, nil
+		return false, false, nil
 	}
 	found, sure := a.findPost(ctx, authors[i], id)
 	if found == nil {
-		return saved && !sure, nil
+		return saved && !sure, saved && sure, nil
 	}
 	if saved == (found.Kind == posting.Tombstone) {
 		_, err = unlessStalled(a, func() (api.State, error) { return a.publisher.Adopt(ctx, found) })
 	}
-	return false, err
+	return false, false, err
 }
 
 func (a *Account) findPost(ctx context.Context, author posting.Key, id posting.ID) (found *posting.Record, sure bool) {
