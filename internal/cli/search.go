@@ -31,7 +31,7 @@ func searchCommand() *cobra.Command {
 		Long: `Find the newest posts that hold all the words, whatever their case.
 
 A query may hold words, #hashtags, "a phrase", -word, since:DATE and until:DATE (or after:
-and before:), any number of from:KEY, from:@name and from:me, and labels: reply:ID, root:ID,
+and before:), from:me, up to 1,000 from:KEY and 16 from:@name, and labels: reply:ID, root:ID,
 quote:ID, to:KEY, to:me, lang:TAG and has:WORD. A minus sign also leaves out an author or a label.
 Join them with OR, AND, NOT and parentheses. OR binds tighter than a space.
 Quote the whole query to keep #, " and - from the shell and from the flags.`,

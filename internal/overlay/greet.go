@@ -108,8 +108,9 @@ func (o *Overlay) serveGreet(ctx context.Context, from peerid.Peer, req Greet) (
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	dialed := netip.AddrPortFrom(req.Dialed.Addr().Unmap(), req.Dialed.Port())
-	guessed := len(o.reach.advertised) == 0 && o.self.Addr.Addr().IsLoopback()
-	if o.alone() && guessed && network.RealmOf(dialed) != o.realm() && o.dialable(dialed) {
+	isWider := o.self.Addr.Addr().IsLoopback() && network.RealmOf(dialed) != o.realm() ||
+		!network.IsPublic(o.self.Addr.Addr()) && network.IsPublic(dialed.Addr())
+	if o.alone() && len(o.reach.advertised) == 0 && isWider && o.dialable(dialed) {
 		o.standAlone(dialed)
 	}
 	elsewhere := network.RealmOf(dialed) != o.realm() || network.IsPublic(dialed.Addr()) && o.isWalledIn()

@@ -233,3 +233,23 @@ func (h *home) addFriend() *Peer {
 	}
 	return addAt(h.World, addr.String(), HomeLink)
 }
+
+// A gateway's inner peer is such a client.
+func TestAClientOnAFoundersLANWallsNobodyOut(t *testing.T) {
+	InEmptyWorld(t, nil, func(_ *testing.T, w *World) {
+		h := newHome(w)
+		h.lan = []*Peer{addAt(w, "192.168.1.10:7707", HomeLink)}
+		storing := w.Tune
+		w.Tune = func(cfg *node.Config) {
+			storing(cfg)
+			ClientOnly(cfg)
+		}
+		client := addAt(w, "192.168.1.11:7707", HomeLink)
+		h.lan, w.Tune = append(h.lan, client), storing
+		time.Sleep(10 * time.Second)
+		for _, friend := range []*Peer{h.addFriend(), h.addFriend(), h.addFriend()} {
+			w.ComesToShow(time.Minute, friend, api.Storing)
+		}
+		w.Save(client, api.Draft{Text: "fete"})
+	})
+}
