@@ -7,7 +7,7 @@ Independent, model-run tests and readings left these suspicions, which nobody ha
 | A stream with relays neither gives nor skips late posts, and drops deletes | True. [Late posts](bug-live-hot-misses-late-post.md), [deletes](bug-relayed-stream-misses-older-deletes.md) |
 | A mimicked tombstone or a false home brings a deleted post back | True of [the fold](bug-tombstone-hides-post-in-fold.md). [False homes](bug-false-home-erases-profile.md) are refused. |
 | Repair skips a folded range | [True](bug-repair-skips-folded-range.md) |
-| A holder that bridges a cut renews a clean lease while the other side saves | Not reproduced. `TestNoWholeAnswerLacksAPostAcrossANarrowBridge` has one to three bridges among 7 to 20 members, which then fail one by one. BRIDGE seeds passed. |
+| A holder that bridges a cut renews a clean lease while the other side saves | Not reproduced. `TestNoWholeAnswerLacksAPostAcrossANarrowBridge` has one to three bridges among 7 to 20 members, which then fail one by one. 40 seeds passed. |
 | Flagged searches for people show replaced profiles | [True](bug-flagged-answers-show-replaced-records.md) |
 | A restored peer is banned | [True](bug-restored-peer-is-banned.md) |
 | Chains of over 16 hand-overs never settle | [True of writes](bug-long-chain-stops-writes.md) |
