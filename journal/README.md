@@ -289,6 +289,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-any-page-reads-closed-gateway](bug-any-page-reads-closed-gateway.md)
 - [bug-api-flag-waits-for-a-stalled-peer](bug-api-flag-waits-for-a-stalled-peer.md)
 - [bug-app-delete-refused-by-slow-clock](bug-app-delete-refused-by-slow-clock.md)
+- [bug-apps-crossing-edits-lose-one](bug-apps-crossing-edits-lose-one.md)
 - [bug-backlog-saves-nothing-for-minutes](bug-backlog-saves-nothing-for-minutes.md)
 - [bug-borrower-wastes-loans](bug-borrower-wastes-loans.md)
 - [bug-bring-amplifies](bug-bring-amplifies.md)
@@ -297,11 +298,15 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-cancel-in-backup-leaves-post-public](bug-cancel-in-backup-leaves-post-public.md)
 - [bug-cancelled-delete-is-made](bug-cancelled-delete-is-made.md)
 - [bug-cancelled-key-profile-is-made](bug-cancelled-key-profile-is-made.md)
+- [bug-cancelled-purge-keeps-post-out](bug-cancelled-purge-keeps-post-out.md)
 - [bug-caught-token-lasts](bug-caught-token-lasts.md)
 - [bug-checker-excuses-gaps](bug-checker-excuses-gaps.md)
+- [bug-client-restores-nothing](bug-client-restores-nothing.md)
 - [bug-clients-hang-on-silent-link](bug-clients-hang-on-silent-link.md)
+- [bug-clock-put-right-misorders-edit](bug-clock-put-right-misorders-edit.md)
 - [bug-closed-founder-blames-own-members](bug-closed-founder-blames-own-members.md)
 - [bug-closed-founder-never-says-so](bug-closed-founder-never-says-so.md)
+- [bug-closed-gateway-answers-strangers](bug-closed-gateway-answers-strangers.md)
 - [bug-confirmed-edit-revives-undone-field](bug-confirmed-edit-revives-undone-field.md)
 - [bug-confirmed-rename-is-dropped](bug-confirmed-rename-is-dropped.md)
 - [bug-copies-and-losses-look-alike](bug-copies-and-losses-look-alike.md)
@@ -310,9 +315,11 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-crossing-publishing-relists-keys](bug-crossing-publishing-relists-keys.md)
 - [bug-cut-ends-a-wait-with-last-copies](bug-cut-ends-a-wait-with-last-copies.md)
 - [bug-cutoff-overtakes-spared-post](bug-cutoff-overtakes-spared-post.md)
+- [bug-day-away-restores-unflagged](bug-day-away-restores-unflagged.md)
 - [bug-dead-streams-lock-out-caller](bug-dead-streams-lock-out-caller.md)
 - [bug-delete-misses-redated-post](bug-delete-misses-redated-post.md)
 - [bug-delete-misses-rival-lane](bug-delete-misses-rival-lane.md)
+- [bug-delete-of-first-id-waits-for-its-date](bug-delete-of-first-id-waits-for-its-date.md)
 - [bug-deletes-grow-store-past-max-disk](bug-deletes-grow-store-past-max-disk.md)
 - [bug-departures-cost-a-majority](bug-departures-cost-a-majority.md)
 - [bug-dispute-unflagged-while-copied](bug-dispute-unflagged-while-copied.md)
@@ -326,6 +333,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-export-with-1970-post-not-imported](bug-export-with-1970-post-not-imported.md)
 - [bug-false-home-erases-profile](bug-false-home-erases-profile.md)
 - [bug-false-home-stops-a-lane](bug-false-home-stops-a-lane.md)
+- [bug-far-device-refuses-every-edit](bug-far-device-refuses-every-edit.md)
 - [bug-fast-clock-parks-rechecks](bug-fast-clock-parks-rechecks.md)
 - [bug-flagged-answers-show-replaced-records](bug-flagged-answers-show-replaced-records.md)
 - [bug-flagged-people-end-at-400](bug-flagged-people-end-at-400.md)
@@ -343,14 +351,17 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-gateway-caller-starves-writes](bug-gateway-caller-starves-writes.md)
 - [bug-gateway-disk-fills-for-good](bug-gateway-disk-fills-for-good.md)
 - [bug-gateway-refuses-accepted-post](bug-gateway-refuses-accepted-post.md)
+- [bug-gateway-walls-in-its-founder](bug-gateway-walls-in-its-founder.md)
 - [bug-guarded-post-answered-after-ten-seconds](bug-guarded-post-answered-after-ten-seconds.md)
 - [bug-guarded-post-hangs-in-a-stall](bug-guarded-post-hangs-in-a-stall.md)
 - [bug-hashtag-span-finds-nothing](bug-hashtag-span-finds-nothing.md)
+- [bug-heavy-loss-passes-for-a-thin-link](bug-heavy-loss-passes-for-a-thin-link.md)
 - [bug-held-edit-undoes-later-one](bug-held-edit-undoes-later-one.md)
 - [bug-hex-name-exports-nothing](bug-hex-name-exports-nothing.md)
 - [bug-idle-connections-hang-gateway](bug-idle-connections-hang-gateway.md)
 - [bug-import-advice-publishes-private-instagram](bug-import-advice-publishes-private-instagram.md)
 - [bug-import-doubles-edited-meta-posts](bug-import-doubles-edited-meta-posts.md)
+- [bug-import-doubles-unmarked-edits](bug-import-doubles-unmarked-edits.md)
 - [bug-import-drops-quotes-and-attached-text](bug-import-drops-quotes-and-attached-text.md)
 - [bug-import-ignores-bluesky-signed-in-label](bug-import-ignores-bluesky-signed-in-label.md)
 - [bug-import-in-minutes-revives-deleted](bug-import-in-minutes-revives-deleted.md)
@@ -358,6 +369,8 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-import-publishes-row-marked-private](bug-import-publishes-row-marked-private.md)
 - [bug-invitation-after-a-time-refused](bug-invitation-after-a-time-refused.md)
 - [bug-invitation-fails-on-one-old-peer](bug-invitation-fails-on-one-old-peer.md)
+- [bug-ipv6-places-are-cheap](bug-ipv6-places-are-cheap.md)
+- [bug-joined-header-publishes-blank-row](bug-joined-header-publishes-blank-row.md)
 - [bug-key-purge-never-starts-on-a-slow-link](bug-key-purge-never-starts-on-a-slow-link.md)
 - [bug-key-purge-spares-last-post](bug-key-purge-spares-last-post.md)
 - [bug-lan-device-fills-memory](bug-lan-device-fills-memory.md)
@@ -371,10 +384,12 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-live-search-stalls-behind-nginx](bug-live-search-stalls-behind-nginx.md)
 - [bug-live-to-me-keeps-old-key](bug-live-to-me-keeps-old-key.md)
 - [bug-lone-handover-dropped](bug-lone-handover-dropped.md)
+- [bug-long-chain-stops-writes](bug-long-chain-stops-writes.md)
 - [bug-long-list-unhides-kept-keys](bug-long-list-unhides-kept-keys.md)
 - [bug-long-s-passes-for-as](bug-long-s-passes-for-as.md)
 - [bug-lookup-of-holders-deafens-a-read](bug-lookup-of-holders-deafens-a-read.md)
 - [bug-lost-post-flagged-for-a-day](bug-lost-post-flagged-for-a-day.md)
+- [bug-lost-post-is-not-published-again](bug-lost-post-is-not-published-again.md)
 - [bug-lost-reply-says-wrong-token](bug-lost-reply-says-wrong-token.md)
 - [bug-made-up-member-draws-pages](bug-made-up-member-draws-pages.md)
 - [bug-made-up-vote-evicts-honest-members](bug-made-up-vote-evicts-honest-members.md)
@@ -383,6 +398,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-max-disk-never-says-full](bug-max-disk-never-says-full.md)
 - [bug-module-drops-from-name](bug-module-drops-from-name.md)
 - [bug-module-signs-backdated-profile](bug-module-signs-backdated-profile.md)
+- [bug-module-takes-usernames-on-trust](bug-module-takes-usernames-on-trust.md)
 - [bug-most-voters-lost-stop-writes](bug-most-voters-lost-stop-writes.md)
 - [bug-mute-list-wiped-by-new-device](bug-mute-list-wiped-by-new-device.md)
 - [bug-muted-spam-empties-trending](bug-muted-spam-empties-trending.md)
@@ -393,11 +409,15 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-newest-deletes-other-services-post](bug-newest-deletes-other-services-post.md)
 - [bug-next-edit-drops-sent-edit](bug-next-edit-drops-sent-edit.md)
 - [bug-nginx-example-hides-the-host](bug-nginx-example-hides-the-host.md)
+- [bug-no-look-after-a-day](bug-no-look-after-a-day.md)
 - [bug-null-as-purges-default](bug-null-as-purges-default.md)
+- [bug-offline-edit-loses-to-earlier-edit](bug-offline-edit-loses-to-earlier-edit.md)
+- [bug-old-permit-keeps-posts-out](bug-old-permit-keeps-posts-out.md)
 - [bug-old-unmute-delists-key](bug-old-unmute-delists-key.md)
 - [bug-one-liar-shows-a-siblings-old-name](bug-one-liar-shows-a-siblings-old-name.md)
 - [bug-one-liars-debt-flags-a-day](bug-one-liars-debt-flags-a-day.md)
 - [bug-one-member-bans-honest-peers](bug-one-member-bans-honest-peers.md)
+- [bug-one-peer-feigns-a-thin-link](bug-one-peer-feigns-a-thin-link.md)
 - [bug-one-post-breaks-module-searches](bug-one-post-breaks-module-searches.md)
 - [bug-one-reader-bans-honest-replica](bug-one-reader-bans-honest-replica.md)
 - [bug-one-replica-excuses-delete](bug-one-replica-excuses-delete.md)
@@ -426,22 +446,27 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-purge-never-ends-on-a-thin-link](bug-purge-never-ends-on-a-thin-link.md)
 - [bug-purge-on-lone-side-holds-nothing](bug-purge-on-lone-side-holds-nothing.md)
 - [bug-purge-until-year-one-deletes-all](bug-purge-until-year-one-deletes-all.md)
+- [bug-quiet-peer-keeps-deleted-text](bug-quiet-peer-keeps-deleted-text.md)
 - [bug-recheck-mends-into-lost-lane](bug-recheck-mends-into-lost-lane.md)
 - [bug-rechecks-miss-shards](bug-rechecks-miss-shards.md)
 - [bug-redated-post-loses-its-thread](bug-redated-post-loses-its-thread.md)
 - [bug-reformed-set-never-saves](bug-reformed-set-never-saves.md)
 - [bug-refounded-network-answers-whole](bug-refounded-network-answers-whole.md)
 - [bug-relay-fills-page](bug-relay-fills-page.md)
+- [bug-relayed-stream-misses-older-deletes](bug-relayed-stream-misses-older-deletes.md)
+- [bug-relayed-stream-stuck-on-thin-link](bug-relayed-stream-stuck-on-thin-link.md)
 - [bug-renamed-default-loses-mutes](bug-renamed-default-loses-mutes.md)
 - [bug-repair-skips-folded-range](bug-repair-skips-folded-range.md)
 - [bug-repaired-post-misses-its-recall](bug-repaired-post-misses-its-recall.md)
 - [bug-repeat-misses-redated-post](bug-repeat-misses-redated-post.md)
+- [bug-repeated-delete-saved-in-doubt](bug-repeated-delete-saved-in-doubt.md)
 - [bug-replacing-machines-loses-large-range](bug-replacing-machines-loses-large-range.md)
 - [bug-replay-after-quick-restart](bug-replay-after-quick-restart.md)
 - [bug-replays-depend-on-the-checkout](bug-replays-depend-on-the-checkout.md)
 - [bug-reply-to-first-id-unfound](bug-reply-to-first-id-unfound.md)
 - [bug-reply-waits-for-held-post](bug-reply-waits-for-held-post.md)
 - [bug-restarted-edit-wipes-saved-edit](bug-restarted-edit-wipes-saved-edit.md)
+- [bug-restarted-holders-stop-in-a-cut](bug-restarted-holders-stop-in-a-cut.md)
 - [bug-restarted-peers-join-before-copying](bug-restarted-peers-join-before-copying.md)
 - [bug-restore-in-place-unnoticed](bug-restore-in-place-unnoticed.md)
 - [bug-restore-leaves-cards](bug-restore-leaves-cards.md)
@@ -451,6 +476,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-restored-peer-cuts-off-all-three](bug-restored-peer-cuts-off-all-three.md)
 - [bug-restored-peer-is-banned](bug-restored-peer-is-banned.md)
 - [bug-restorer-stops-with-its-posts](bug-restorer-stops-with-its-posts.md)
+- [bug-restorers-silence-ends-the-flag](bug-restorers-silence-ends-the-flag.md)
 - [bug-restoring-flag-has-holes](bug-restoring-flag-has-holes.md)
 - [bug-restoring-is-unflagged](bug-restoring-is-unflagged.md)
 - [bug-retire-loses-surviving-post](bug-retire-loses-surviving-post.md)
@@ -461,6 +487,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-returner-among-two-never-stops](bug-returner-among-two-never-stops.md)
 - [bug-router-restarts-cut-network-off](bug-router-restarts-cut-network-off.md)
 - [bug-saved-version-goes-back](bug-saved-version-goes-back.md)
+- [bug-seen-rename-hides-person](bug-seen-rename-hides-person.md)
 - [bug-shared-authors-counted-again](bug-shared-authors-counted-again.md)
 - [bug-short-references-hide-ties](bug-short-references-hide-ties.md)
 - [bug-slow-disk-answers-posts-late](bug-slow-disk-answers-posts-late.md)
@@ -470,7 +497,9 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-snapshot-resumes-cancelled-purge](bug-snapshot-resumes-cancelled-purge.md)
 - [bug-stale-roll-call-hides-post](bug-stale-roll-call-hides-post.md)
 - [bug-stale-votes](bug-stale-votes.md)
+- [bug-starved-stream-is-silent](bug-starved-stream-is-silent.md)
 - [bug-strangers-visits-starve-searches](bug-strangers-visits-starve-searches.md)
+- [bug-stream-keeps-first-id](bug-stream-keeps-first-id.md)
 - [bug-stream-misses-deletes-of-hidden-authors](bug-stream-misses-deletes-of-hidden-authors.md)
 - [bug-swamped-member-calls-itself-unreachable](bug-swamped-member-calls-itself-unreachable.md)
 - [bug-thin-link-measured-wrongly](bug-thin-link-measured-wrongly.md)
@@ -479,11 +508,13 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-three-liars-give-a-whole-answer](bug-three-liars-give-a-whole-answer.md)
 - [bug-three-peers-on-one-machine](bug-three-peers-on-one-machine.md)
 - [bug-three-returners-flag-a-day](bug-three-returners-flag-a-day.md)
+- [bug-throng-stores-late](bug-throng-stores-late.md)
 - [bug-to-me-without-identity](bug-to-me-without-identity.md)
 - [bug-tombstone-hides-post-in-fold](bug-tombstone-hides-post-in-fold.md)
 - [bug-tombstone-travels-without-its-duty](bug-tombstone-travels-without-its-duty.md)
 - [bug-twin-keys-ban-honest-replicas](bug-twin-keys-ban-honest-replicas.md)
 - [bug-two-crowds-two-sides](bug-two-crowds-two-sides.md)
+- [bug-two-ups-share-a-token](bug-two-ups-share-a-token.md)
 - [bug-undone-edit-is-held](bug-undone-edit-is-held.md)
 - [bug-undone-edit-is-published](bug-undone-edit-is-published.md)
 - [bug-unknown-delete-pending-after-a-stall](bug-unknown-delete-pending-after-a-stall.md)
@@ -491,9 +522,11 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-upgraded-purge-takes-later-posts](bug-upgraded-purge-takes-later-posts.md)
 - [bug-upnp-gives-up-on-lawful-routers](bug-upnp-gives-up-on-lawful-routers.md)
 - [bug-upnp-renews-old-lan-address](bug-upnp-renews-old-lan-address.md)
+- [bug-withdrawal-misses-pending-parts](bug-withdrawal-misses-pending-parts.md)
 - [bug-withdrawn-mutes-stay-public](bug-withdrawn-mutes-stay-public.md)
 - [bug-woken-edit-undoes-later-saved-edit](bug-woken-edit-undoes-later-saved-edit.md)
 - [bug-write-waits-out-a-freeze](bug-write-waits-out-a-freeze.md)
 - [bug-writes-are-done-and-then-refused](bug-writes-are-done-and-then-refused.md)
 - [bug-young-twenty-cut-off](bug-young-twenty-cut-off.md)
+- [leads](leads.md)
 - [tests-put-back](tests-put-back.md)
