@@ -60,6 +60,9 @@ func (id ID) WithdrawnAt() int64 {
 	return int64(id.Number())
 }
 
+// Cancelled returns the ID of the note which says that the purge with this cutoff was cancelled.
+func (id ID) Cancelled(author Key) ID { return NoteID(author, append([]byte("cancelled "), id[:]...)) }
+
 func (id ID) label() string { return string(id[20:25]) }
 
 // IsCutoff reports whether a tombstone with this ID is a cutoff.
