@@ -163,5 +163,5 @@ export function matcher(query, me) {
 /** @type {(query: string, profile: {username: string, display_name: string}) => boolean} */
 export function mayBeNamed(query, { username, display_name }) {
   const names = plain(`${username} ${display_name}`);
-  return query.split(/[\s\p{P}]+/u).every((part) => names.includes(plain(part)));
+  return query.split(/[\s\p{Cc}\u200b\p{P}]+/u).every((part) => names.includes(plain(part)));
 }

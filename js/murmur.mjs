@@ -22,6 +22,7 @@ import { fold } from "./words.mjs";
 /** @typedef {{username: string, display_name?: string, bio?: string, payload?: string}} ProfileDraft */
 /** @typedef {Signed & Required<ProfileDraft> & {key: string, version: number}} Profile */
 /** @typedef {{state: "saved" | "pending" | "deleted", id: string, held?: string}} Receipt */
+/** @typedef {{since?: string, until?: string, only_late?: boolean}} Span */
 /** @typedef {{limit?: number, cursor?: string}} Page */
 /** @typedef {Pick<Storage, "getItem" | "setItem">} Memory */
 /**
@@ -223,7 +224,7 @@ export class Gateway {
    * The event "rejected" stands for a post that is left out.
    * @param {string} query
    * @param {{signal?: AbortSignal, resume?: string}} [options]
-   * @returns {AsyncGenerator<{event: string, post?: Post, id?: string, since?: string, until?: string, error?: object}>}
+   * @returns {AsyncGenerator<{event: string, post?: Post, id?: string, error?: object} & Span>}
    */
   async *follow(query, { signal, resume } = {}) {
     const matches = matcher(query, this.key);
@@ -238,7 +239,8 @@ export class Gateway {
     };
     for await (const { event, data } of serverSentEvents(reply)) {
       const [post] = event === "post" ? await this.#posts([data]) : [];
-      if (event !== "post") yield { event, id: data.id, since: data.since, until: data.until, error: data.error };
+      const { id, since, until, only_late, error } = data;
+      if (event !== "post") yield { event, id, since, until, only_late, error };
       else yield post && (await belongs(post)) ? { event, post } : { event: "rejected" };
     }
   }

@@ -88,6 +88,11 @@ test("a proxy's login page and a broken stream are unreachable", async () => {
   await assert.rejects(ann.follow(heron).next(), { code: "unreachable" });
 });
 
+test("a stream says that it has skipped only late posts", async () => {
+  lying(async () => new Response('event: skipped\ndata: {"only_late": true}\n\n'));
+  assert.equal((await ann.follow(heron).next()).value.only_late, true);
+});
+
 test("a receipt says that its post is held", async () => {
   lying(changing((receipt) => Object.assign(receipt, { state: "pending", held: "purge" })));
   assert.deepEqual(await ann.receipt(question), { state: "pending", id: question, held: "purge" });
@@ -138,6 +143,7 @@ test("a profile never goes back", async () => {
   await ann.setProfile({ username: "@ann_old", display_name: "Ann Öst" });
   const old = await (await honestFetch(`${url}/v1/profiles/${ann.key}`)).text();
   assert.ok((await bob.people("ost")).results.some(({ key }) => key === ann.key));
+  assert.ok((await bob.people("ost\u200bann")).results.some(({ key }) => key === ann.key));
   await ann.setProfile({ username: "ann_new" });
   assert.equal((await bob.profile(String(ann.key))).results[0].username, "ann_new");
   lying(async () => new Response(old));

@@ -106,6 +106,9 @@ func (a *Account) ChangeMuteList(ctx context.Context, id string, find api.Search
 	if err != nil {
 		return api.MuteListReceipt{}, err
 	}
+	if err := a.finishWithdrawal(ctx, listWriter{a, change, find}); err != nil {
+		return api.MuteListReceipt{}, err
+	}
 	noted := change.Public || a.noteWithdrawal(ctx, change) == nil
 	receipt, err := change.Make(ctx, listWriter{a, change, find})
 	if err == nil && !noted {
@@ -125,6 +128,24 @@ func (a *Account) noteWithdrawal(ctx context.Context, change *api.MuteListChange
 	defer cancel()
 	owner, _ := posting.ParseKey(change.Key) // this peer wrote it
 	return a.publisher.NoteWithdrawal(ctx, owner)
+}
+
+// finishWithdrawal comes before a publishing.
+func (a *Account) finishWithdrawal(ctx context.Context, w listWriter) error {
+	owner, _ := posting.ParseKey(w.change.Key) // this peer wrote it
+	if _, signs := a.keyring.byKey(owner); !signs || !w.change.Public || !a.publisher.Shared(owner) {
+		return nil
+	}
+	recalls, whole := a.reader.RecallsBy(ctx, owner)
+	if !whole {
+		return api.Errorf(api.ErrUnavailable, "too few replicas answer to tell whether the list was withdrawn; try again")
+	}
+	for _, recall := range recalls { // the latest comes first
+		if at := recall.ID.WithdrawnAt(); at > 0 {
+			return w.change.FinishWithdrawal(ctx, w, time.UnixMicro(at))
+		}
+	}
+	return nil
 }
 
 // noteDelisted keeps a change's unmutes out of the later ones, once all of its writes are saved or in the outbox.

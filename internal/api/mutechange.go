@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
 )
@@ -75,6 +76,20 @@ func (c *MuteListChange) Make(ctx context.Context, writer ListWriter) (MuteListR
 		receipt.State = Pending
 	}
 	return receipt, nil
+}
+
+// FinishWithdrawal deletes the parts from before a withdrawal, whose own deletes may be pending on another device.
+// A publishing must neither copy their keys nor rely on them.
+func (c *MuteListChange) FinishWithdrawal(ctx context.Context, writer ListWriter, at time.Time) error {
+	parts, _, err := c.read(ctx, writer)
+	if err != nil {
+		return err
+	}
+	_, err = c.delete(ctx, writer, slices.DeleteFunc(notAmong(parts, c.made), func(part MuteListPart) bool {
+		id, _ := posting.ParseID(part.ID) // the peer wrote it
+		return id.Time().After(at)
+	}))
+	return err
 }
 
 func (c *MuteListChange) unmutesAnyOf(part MuteListPart) bool {

@@ -296,6 +296,40 @@ func TestAListKeepsItsKeysIfItsNewPartIsHeldOrCancelled(t *testing.T) {
 	})
 }
 
+func TestAPublishingFinishesAWithdrawalThatIsPendingElsewhere(t *testing.T) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		var deaf atomic.Bool
+		w.InterceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
+			if write, ok := request.(wire.Request[wire.Write]); ok && deaf.Load() {
+				if record, err := posting.Parse(write.Body.Record); err != nil || !record.ID.IsCutoff() {
+					return nil, transport.ErrSilent
+				}
+			}
+			return next()
+		})
+		for _, later := range []int{1, 9} { // a key of the old list, and a new one
+			phone := w.Phone()
+			laptop := w.LaptopOf(phone)
+			mutePests(w, phone, 3)
+			Must(phone.PublishMutes(w.Ctx, "", true))
+			deaf.Store(true)
+			Must(phone.PublishMutes(w.Ctx, "", false))
+			Offline(phone, true)
+			time.Sleep(Due)
+			deaf.Store(false)
+			if len(publicMutes(w, laptop)) != 3 {
+				t.Fatal("the delete has got through")
+			}
+			Must(0, laptop.SetMuted(w.Ctx, pest(later), true))
+			Must(laptop.PublishMutes(w.Ctx, "", true))
+			Offline(phone, false)
+			if w.Drain(phone); len(publicMutes(w, laptop)) != 1 {
+				t.Errorf("the list has %d keys, want the later one", len(publicMutes(w, laptop)))
+			}
+		}
+	})
+}
+
 // withoutNewPosts keeps an author's shard from taking posts while the result is set.
 func withoutNewPosts(w *World) *atomic.Bool {
 	var refuses atomic.Bool

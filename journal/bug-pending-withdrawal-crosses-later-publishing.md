@@ -1,0 +1,15 @@
+# A withdrawal that met an outage left its keys public, or erased a later list
+
+**Found by** an independent, model-run test on real processes.
+
+**How it showed.** A phone withdrew its list and lost its link. A laptop then published a key. It copied the withdrawn keys, or relied on the part that the phone later deleted.
+
+**Cause.** Since [a publishing keeps other devices' keys](bug-mute-list-wiped-by-new-device.md), it must know of a withdrawal, which only its deletes showed.
+
+**Fix.** It reads [the withdrawal's note](bug-withdrawal-misses-pending-parts.md), and first deletes the parts that are older.
+
+**Cost.** One more read for a shared secret, and two after any withdrawal. Older parts also go if their member had confirmed them, or cancelled their deletes.
+
+**What is left.** By reading, an unmute whose delete is pending on another device can still be copied back, and so can a withdrawal by an app's key.
+
+**Test.** `TestAPublishingFinishesAWithdrawalThatIsPendingElsewhere`.
