@@ -10,7 +10,7 @@
 
 **Failed attempt.** At first the looks had no pace, and 30 posts of an import put 0.8 s of delay on an uplink. They now share that of the look for deletes.
 
-**Rejected.** A 503 when 2 s have passed. From a round trip of a second on no look would ever finish, and so no import.
+**Rejected.** A 503 when 2 s have passed. From a round trip of a second on no look would ever finish, and so no import. Built later, it failed `TestAnEditAndAnImportAreSavedOnAPoorLink` and `TestTheLooksForDeletesOfAnImportDoNotFloodAnUplink`.
 
 **Cost.** One more lookup for a guarded post that is not held back.
 

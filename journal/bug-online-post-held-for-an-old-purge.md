@@ -10,6 +10,8 @@
 
 **Not chosen.** Comparing the times for every post: while a device is away, the network's time may go back and return. Asking the author's shard sooner, which does not help when that is what stalls. Having replicas say how long they have had a cutoff, which they would forget at a restart, and could lie about.
 
+**Failed attempt.** That comparison was later built. It published a post from before a purge, made while the network's time was an hour back: `TestAPostIsHeldForAPurgeOfWhileTheNetworksTimeWasBack`.
+
 **What is left.** A post that has been offline or has waited for the rate is still held for a purge of any age that its device has not heard of.
 
 **Test.** `TestAStallHoldsNoPostForAPurgeThatHadEnded`. `TestAPurgeDuringAStallHoldsThePostWhateverItsClock` guards the other side.
