@@ -50,7 +50,9 @@ func (r *Reader) scanAuthor(ctx context.Context, home ring.Position, newScan fun
 		}
 		close(routes)
 		s.routes, s.giveUp = routes, r.stuckAt(began)
-		s.giveUp.usual = earlier(s.giveUp.usual, began.Add(3*max(r.Endpoint.LateRTT(), minHedge)))
+		if !r.Endpoint.PressedFor(transport.Search) { // or the silence may be that of our own queue
+			s.giveUp.usual = earlier(s.giveUp.usual, began.Add(3*max(r.Endpoint.LateRTT(), minHedge)))
+		}
 		if covered := s.run(ctx); covered.responded && !covered.doubtful || ctx.Err() != nil {
 			return s.pool, covered
 		}
