@@ -15,10 +15,8 @@ import (
 )
 
 const (
-	// seatsWanted is enough for one to be honest beside two liars.
-	// They are renewed in turn, so one is heard every seatTurn.
-	seatsWanted = ring.Quorum
-	seatTurn    = wire.WatchRenewal / seatsWanted
+	// Seats are renewed in turn, so one is heard every seatTurn.
+	seatTurn = wire.WatchRenewal / ring.Confirming
 	// watchBytes is about what a wire.Watch takes of the upload.
 	watchBytes = 150
 )
@@ -33,7 +31,9 @@ type lookout struct {
 	// vigil.mu guards the rest. The last read of the shard was at readAt, and named the holders.
 	readAt  time.Time
 	holders lease.Set
-	stop    func()
+	// wanted is the number of seats: as many holders as that read took, so that one is honest.
+	wanted int
+	stop   func()
 	// covered says that it has all its seats, or is only replacing one.
 	covered bool
 }
@@ -78,12 +78,13 @@ func (l *lookout) renewNext(ctx context.Context) (failed peerid.ID) {
 	}
 	l.Reader.seats.Delete(s.ticket)
 	// The other seats answer for the time since this one was last heard, unless the fault may be ours.
-	// One alone may be a liar's.
-	backedUp := quorum.Count(l.seats, func(other *seat) bool { return !other.since.After(s.confirmed) }) > 1
-	if !backedUp || state == wire.WatchForgotten || l.Endpoint.Unanswered() > time.Since(asked) {
-		l.mu.Lock()
+	// It takes all of them, since any may be the honest one.
+	backers := quorum.Count(l.seats, func(other *seat) bool { return !other.since.After(s.confirmed) })
+	mayBeOurs := l.Endpoint.Unanswered() > time.Since(asked)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if backers < l.wanted-1 || state == wire.WatchForgotten || mayBeOurs {
 		l.tip(reason{})
-		l.mu.Unlock()
 	}
 	if state == wire.WatchForgotten {
 		return failed
@@ -95,26 +96,26 @@ func (l *lookout) renewNext(ctx context.Context) (failed peerid.ID) {
 func (l *lookout) fill(ctx context.Context, failed peerid.ID) {
 	tried := []peerid.ID{failed, l.Endpoint.ID()}
 	l.mu.Lock()
-	holders := l.holders
+	holders, wanted := l.holders, l.wanted
 	l.mu.Unlock()
-	if tried = l.sitAt(ctx, holders, tried); len(l.seats) < seatsWanted {
+	if tried = l.sitAt(ctx, holders, tried, wanted); len(l.seats) < wanted {
 		l.pay(ctx, readBytes)
-		l.sitAt(ctx, l.LookUpHolders(ctx, l.what.home.Position()), tried)
+		l.sitAt(ctx, l.LookUpHolders(ctx, l.what.home.Position()), tried, wanted)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	// Nobody will tell of what came before the watch did.
-	if covered := len(l.seats) == seatsWanted; covered != l.covered {
+	if covered := len(l.seats) >= wanted; covered != l.covered {
 		l.covered = covered
 		l.tip(reason{})
 	}
 }
 
 // sitAt tries holders in their order, in which the replicas come first, and returns all that have been tried.
-func (l *lookout) sitAt(ctx context.Context, holders lease.Set, tried []peerid.ID) []peerid.ID {
+func (l *lookout) sitAt(ctx context.Context, holders lease.Set, tried []peerid.ID, wanted int) []peerid.ID {
 	for _, holder := range holders {
 		seated := slices.ContainsFunc(l.seats, func(s *seat) bool { return s.holder.ID == holder.ID })
-		if seated || len(l.seats) == seatsWanted || slices.Contains(tried, holder.ID) {
+		if seated || len(l.seats) >= wanted || slices.Contains(tried, holder.ID) {
 			continue
 		}
 		tried = append(tried, holder.ID)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 )
 
@@ -61,7 +62,8 @@ func noteRead(ctx context.Context, g *gather, got *gathered) {
 	if v.lookouts[what] == nil {
 		v.lookouts[what], v.posted = &lookout{vigil: v, what: what}, false
 	}
-	v.lookouts[what].readAt, v.lookouts[what].holders = time.Now(), holders
+	l := v.lookouts[what]
+	l.readAt, l.holders, l.wanted = time.Now(), holders, max(g.NeedsToConfirm(), ring.Quorum)
 }
 
 // noteSkippedHome keeps a live search awake, since only the home could tell of what follows its lanes.

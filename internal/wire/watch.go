@@ -22,7 +22,7 @@ var (
 
 const (
 	// WatchRenewal keeps open a NAT that forgets after 30 s.
-	WatchRenewal = 24 * time.Second
+	WatchRenewal = 28 * time.Second
 	// WatchLife is how long a holder keeps a watch that is not renewed.
 	WatchLife = WatchRenewal + 10*time.Second
 	// MaxTips is the most that a watch draws in each WatchRenewal.

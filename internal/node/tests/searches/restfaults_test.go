@@ -45,3 +45,17 @@ func TestAHolderThatWithholdsTipsDoesNotCoverForTwoSilentOnes(t *testing.T) {
 		comesToShow(r.World, r.Stream, r.Save(r.author, api.Draft{Text: "storm"}), true, 30*time.Second)
 	})
 }
+
+func TestThreeHoldersThatWithholdTipsHoldBackNoNews(t *testing.T) {
+	whileResting(t, 3, func(_ *testing.T, r resting, _ *sync.Map) {
+		comesToShow(r.World, r.Stream, r.Save(r.author, api.Draft{Text: "storm"}), true, Due)
+	})
+}
+
+func TestTwoHoldersThatWithholdTipsBesideASilentOneHoldBackNoNews(t *testing.T) {
+	whileResting(t, 2, func(_ *testing.T, r resting, _ *sync.Map) {
+		defer keepInTouch(r)()
+		r.Part([]*Peer{r.phone}, r.holders[2:3])
+		comesToShow(r.World, r.Stream, r.Save(r.author, api.Draft{Text: "storm"}), true, Due)
+	})
+}
