@@ -72,6 +72,7 @@ func readPage(
 	m.Scanned += uint32(scan.Skipped)
 	m.listHandovers()
 	m.listShadows()
+	m.markUndrained()
 	if scan.Unsieved <= m.matches {
 		return m.Page, 0
 	}
@@ -129,7 +130,9 @@ func (m *pageMaker) addMatch(id posting.ID, record []byte) {
 		m.ahead = min(m.ahead+1, int(read.Extra))
 	}
 	if ref := wire.RefTo(id, record); read.Brief || m.matches > int(read.Limit) || slices.Contains(read.Have, ref) {
-		if n := len(m.Refs); n > 0 && m.Refs[n-1].Order() == ref.Order() {
+		if read.Shard.Content() != shard.Posts {
+			m.Ties = append(m.Ties, wire.RestOf(posting.SumOf(record)))
+		} else if n := len(m.Refs); n > 0 && m.Refs[n-1].Order() == ref.Order() {
 			m.Ties = append(m.Ties, wire.RestOf(posting.SumOf(m.lastReferred)))
 		}
 		m.Refs, m.lastReferred = append(m.Refs, ref), record
@@ -190,6 +193,18 @@ func (m *pageMaker) listShadows() {
 			m.Marks = append(m.Marks, wire.MarkOf(id))
 		}
 	}
+}
+
+// markUndrained marks the people that the page passes over in ranges that were handed over. A reader takes the
+// child's word for those, and the child may have only an older and nearer name.
+func (m *pageMaker) markUndrained() {
+	shaded := len(m.Marks)
+	for id := range m.farther {
+		if m.overlap(m.Handovers, id, id) {
+			m.Marks = append(m.Marks, wire.MarkOf(id))
+		}
+	}
+	slices.Sort(m.Marks[shaded:])
 }
 
 func (m *pageMaker) listHandovers() {

@@ -97,8 +97,8 @@ func (p *pool) verify(ctx context.Context, page *wire.Page) error {
 }
 
 // admit is the second half. Records outside the range that was asked for, or not among the only IDs that were,
-// are left, since the other pages do not say what supersedes them.
-func (p *pool) admit(listed wire.Refs, low, high posting.ID, only []posting.ID) {
+// are left, since the other pages do not say what supersedes them. It reports whether no record has yet to come.
+func (p *pool) admit(listed wire.Refs, low, high posting.ID, only []posting.ID) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, ref := range listed {
@@ -110,6 +110,7 @@ func (p *pool) admit(listed wire.Refs, low, high posting.ID, only []posting.ID) 
 		}
 		delete(p.sent, ref)
 	}
+	return !slices.ContainsFunc(listed, func(ref wire.Ref) bool { return p.known[ref] == nil })
 }
 
 // verified returns the records that have been sent with a reference, or else the one that is known.
@@ -151,7 +152,11 @@ func (p *pool) reachOf(page *wire.Page, dueUpTo uint64) reach {
 	ties := page.Ties
 	for i, ref := range page.Refs {
 		known, isTwin := p.known[ref], false
-		if len(ties) > 0 && i+1 < len(page.Refs) && page.Refs[i+1].Order() == ref.Order() {
+		if p.home.Content() != shard.Posts && len(ties) == len(page.Refs) {
+			if known != nil && wire.RestOf(known.Sum) != ties[i] {
+				known = nil // another version, whose name may rank anywhere
+			}
+		} else if len(ties) > 0 && i+1 < len(page.Refs) && page.Refs[i+1].Order() == ref.Order() {
 			isTwin, ties = known != nil && wire.RestOf(known.Sum) != ties[0], ties[1:]
 		}
 		if known != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -180,6 +181,21 @@ func TestATwinOfAListedPostHidesNoneOfItsTies(t *testing.T) {
 		reached := p.reachOf(honest, c.sent.ID.Order()).floor.Compare(c.sent.ID) <= 0
 		if isTwin := c.difference != 0; reached == isTwin {
 			t.Errorf("twin: %t, and the page reaches it: %t", isTwin, reached)
+		}
+	}
+}
+
+// Finding two versions with one reference takes 2^32 hashes, so the honest page only says that it has another.
+func TestATwinOfAListedProfileDoesNotStandInForIt(t *testing.T) {
+	sent := must(alice.Profile(1, "danzzzzzzzz", "", ""))
+	for difference := range uint64(2) {
+		p := stormPool(shard.Top())
+		p.home = shard.Prefix("dan").Shard
+		must(0, p.take(t.Context(), &wire.Page{Records: [][]byte{sent.Raw}}, p.low, p.high))
+		honest := &wire.Page{Refs: []wire.Ref{refOf(sent)}, Ties: []uint64{wire.RestOf(sent.Sum) + difference}}
+		got := p.reachOf(honest, math.MaxUint64)
+		if isTwin := difference != 0; got.resolved == isTwin || got.floor.Compare(sent.ID) > 0 != isTwin {
+			t.Errorf("twin: %t, and the page reaches %+v", isTwin, got)
 		}
 	}
 }

@@ -106,6 +106,7 @@ func (g *gather) fromRelay() (got gathered, ok bool) {
 		g.pool.addPage(page)
 		g.servedBy = a.From
 		got = gathered{relayed: true, floor: page.Floor, responders: page.Responders, asOf: page.AsOf}
+		got.confirmed = page.Matches
 		if len(page.Ballot.Votes) > 0 {
 			voted := wire.Page{Listed: hot.RefsTo(page.Matches), Floor: page.Floor, Unmarked: wire.Orders{End: math.MaxUint64}}
 			got.unmarked = []unmarkedPage{g.unmarked(&voted)}
@@ -122,7 +123,7 @@ func (g *gather) proven(a pageAnswer) (hot.Page, bool) {
 			Read: &g.read, Matcher: g.pool.matcher, Wanted: g.wanted, Asked: a.Asked, Now: g.Now,
 			NetworkNow: now.Add(g.knownLag()),
 		}
-		if signed, ok := receipt.Signed(page, &a.Body, slices.Concat(g.Holders(), g.holders, g.voters)); ok {
+		if signed, ok := receipt.Signed(page, &a.Body, slices.Concat(g.Holders(), g.holders)); ok {
 			return signed, true
 		}
 	}
@@ -167,7 +168,7 @@ func (g *gather) lacksHolders() bool {
 
 func (g *gather) lacksFourthContact() bool {
 	answers := g.Answers()
-	return g.holders == nil && len(answers) > ring.Quorum && !g.Confirmed(answers)
+	return g.holders == nil && len(answers) >= ring.Confirming && !g.Confirmed(answers)
 }
 
 // takeUnproven adds what relays have sent to the pool, for an answer that is flagged anyway. A post

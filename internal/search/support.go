@@ -24,9 +24,11 @@ type support struct {
 
 // testimony has the posts that a quorum of some shard lists, and those that one of its pages lists at most.
 // Another shard may speak for those that are referred, but not for the lone.
-type testimony struct{ listed, referred, lone []*posting.Record }
+// Those that are confirmed have an honest holder's word.
+type testimony struct{ confirmed, listed, referred, lone []*posting.Record }
 
 func (t *testimony) hear(more testimony) {
+	t.confirmed = append(t.confirmed, more.confirmed...)
 	t.listed = append(t.listed, more.listed...)
 	t.referred = append(t.referred, more.referred...)
 	t.lone = append(t.lone, more.lone...)
@@ -47,6 +49,9 @@ func (g *gather) supportOf(pages []rankedPage, got *gathered) (s support) {
 	wholeSet := !slices.ContainsFunc(g.Routes(), namesMore)
 	for _, r := range g.askedBetween(got.floor, lower(g.read.High, posting.LastAt(g.dueUpTo()))) {
 		n := quorum.Count(pages, func(p rankedPage) bool { return p.lists(r) })
+		if n >= g.NeedsToConfirm() {
+			s.confirmed = append(s.confirmed, r)
+		}
 		switch {
 		case n >= g.Needs():
 			s.listed = append(s.listed, r)

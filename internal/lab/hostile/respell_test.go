@@ -277,3 +277,24 @@ func (w *world) forgetUpgrade() {
 		d.upgraded = false
 	}
 }
+
+// The delete came before the term did, so no honest holder there has its tombstone.
+func TestThreeReplicasShowNoDeletedPostUnderALateTerm(t *testing.T) {
+	for _, liars := range []int{1, 3} {
+		t.Run(fmt.Sprint(liars), func(t *testing.T) {
+			simulate(t, 12, func(w *world) {
+				posts, late := w.plantFirstRelease(2, 1), shard.Word("obrien").Shard
+				w.forgetUpgrade()
+				w.plantIn(late, posts[:2]...)
+				w.corrupt(w.replicas(late)[:liars], onPagesOf(late, func(page *wire.Page) {
+					page.Records = append(page.Records, posts[2].Raw)
+				}))
+				w.start()
+				time.Sleep(due)
+				if found, partial := w.search(w.reader, "obrien"); len(found) != 2 || partial {
+					w.Errorf("%d posts (partial: %t), and 2 are left", len(found), partial)
+				}
+			})
+		})
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -48,10 +49,40 @@ func TestAHolderOfOneChildShowsNoOldNameOfAnother(t *testing.T) {
 		})})
 		w.start()
 		time.Sleep(due)
-		answer := must(w.reader.People(w.ctx, api.Request{Query: "dan"}))
-		isOld := func(p api.Profile) bool { return p.Username == "dan0" }
-		if shown := slices.ContainsFunc(answer.Results, isOld); shown || answer.Partial || len(answer.Results) == 0 {
-			w.Errorf("%d results (the old name: %t, partial: %t)", len(answer.Results), shown, answer.Partial)
-		}
+		w.expectNoDan0()
 	})
+}
+
+// The child's holders put off every move, so the new name stays at the parent, below a full page.
+func TestAHolderOfAChildShowsNoOldNameThatItsParentHasYetToDrain(t *testing.T) {
+	simulate(t, 24, func(w *world) {
+		w.rules.SmallShards = false
+		home := shard.Prefix("dan").Shard
+		child := w.plantHandover(home, shard.Top(), 1)
+		var old *posting.Record
+		for i := range 150 {
+			signer := posting.Signer{Network: w.rules.ID(), Secret: ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32d", i))}
+			if !child.Holds(posting.ID(signer.Key())) {
+				w.plantIn(home, must(signer.Profile(1, fmt.Sprintf("dan%03d", i), "", "")))
+			} else if old == nil {
+				old = must(signer.Profile(1, "dan0", "", ""))
+				w.plantIn(home, must(signer.Profile(2, "danzzzzzzzz", "", "")))
+			}
+		}
+		putOff := func(drainCall) (none wire.Reply[wire.Moved], _ error) { return none, transport.ErrBusy }
+		w.corrupt(w.holdersOf(child), []trick{on(wire.MoveMethod, putOff)})
+		w.corrupt(w.holdersOf(child)[:1], listIn(child, old))
+		w.corrupt(w.holdersOf(child)[1:], onPagesOf(child, func(*wire.Page) { time.Sleep(20 * time.Millisecond) }))
+		w.start()
+		time.Sleep(due)
+		w.expectNoDan0()
+	})
+}
+
+func (w *world) expectNoDan0() {
+	answer := must(w.reader.People(w.ctx, api.Request{Query: "dan"}))
+	isOld := func(p api.Profile) bool { return p.Username == "dan0" }
+	if shown := slices.ContainsFunc(answer.Results, isOld); shown || answer.Partial || len(answer.Results) == 0 {
+		w.Errorf("%d results (the old name: %t, partial: %t)", len(answer.Results), shown, answer.Partial)
+	}
 }
