@@ -5,6 +5,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -17,13 +18,16 @@ import (
 
 // gate rules on authors' claims and versions, and checks the passes that other gates have signed.
 type gate struct {
-	r         *Replica
-	claimants claimants
-	admitted  *lru.Cache[wire.Ref, admittedPost]
-	loans     *loans
+	r           *Replica
+	claimants   claimants
+	admitted    *lru.Cache[wire.Ref, admittedPost]
+	loans       *loans
+	cutoffPaces *lru.Cache[cutoffKind, *rate.Limiter]
 }
 
-func newGate(r *Replica) *gate { return &gate{r: r, admitted: newAdmitted(), loans: newLoans()} }
+func newGate(r *Replica) *gate {
+	return &gate{r: r, admitted: newAdmitted(), loans: newLoans(), cutoffPaces: newCutoffPaces()}
+}
 
 // expireClaims drops claims as their period ends. All peers do so at the same moment, since a lapsed
 // claim that one still holds is a difference that every comparison has to find again.
