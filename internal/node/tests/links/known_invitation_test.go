@@ -9,16 +9,19 @@ import (
 	"github.com/murmur-search/murmur/internal/invitation"
 	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/store"
 )
 
-// An invitation holds the network's one secret, which cannot be changed.
-func TestKnownBugAnInvitationNeverExpires(t *testing.T) {
+// An earlier release's invitation holds the network's one secret, which cannot be changed.
+func TestKnownBugAnEarlierReleasesInvitationNeverExpires(t *testing.T) {
 	InEmptyWorld(t, nil, func(t *testing.T, w *World) {
 		c := &Calendar{World: w}
 		w.Tune = func(cfg *node.Config) { c.SetClock(cfg); cfg.Closed = true }
 		founder := w.Add()
 		invited := Must(invitation.Parse(Must(founder.Invite(w.Ctx, founder.Host.Addr().String())).Text))
+		invited.Secret = Must(store.Get(founder.Disk.Snapshot().Open(), store.Meta, []byte(metakey.NetworkSecret)))
 		w.Tune = func(cfg *node.Config) { c.SetClock(cfg); cfg.Invited = &invited }
 		w.Grow(2)
 		w.Save(founder, api.Draft{Text: "ourselves"})
