@@ -22,8 +22,8 @@ func inviteCommand() *cobra.Command {
 		Short: "Print an invitation to this network, for 'murmur node --join'",
 		Long: `Print an invitation to this network, for 'murmur node --join'.
 
-It holds the network's id, the secret of a closed one, and the addresses of up to five
-members, or those that you name.`,
+It holds the network's id and the addresses of up to five members, or those that
+you name. To a closed network it lets anyone in for 30 days.`,
 	}
 	return withPeer(cmd, func(ctx context.Context, s *session, args []string) error {
 		made, err := s.peer.Invite(ctx, args...)

@@ -20,6 +20,7 @@ const (
 	prefix = "murmurinvite"
 	// SecretBytes is the size of a closed network's secret.
 	SecretBytes = 32
+	ticketBytes = 40
 	// MaxAddresses keeps an invitation short enough to paste.
 	MaxAddresses = 5
 
@@ -37,7 +38,7 @@ var ErrDamaged = errors.New("the invitation is cut short or mistyped; copy all o
 type Invitation struct {
 	_       struct{} `cbor:",toarray"`
 	Network [16]byte
-	// Secret is nil for an open network.
+	// Secret is nil for an open network. It is a ticket that expires, or from an earlier release the secret itself.
 	Secret []byte
 	// Addresses are each a HOST:PORT.
 	Addresses []string
@@ -101,7 +102,8 @@ func decode(encoded string) (Invitation, error) {
 	var i Invitation
 	rest, err := cbor.UnmarshalFirst(body, &i)
 	if err != nil || crc32.ChecksumIEEE(body[:len(body)-len(rest)]) != sum ||
-		i.Secret != nil && len(i.Secret) != SecretBytes || len(i.Addresses) == 0 || len(i.Addresses) > MaxAddresses {
+		i.Secret != nil && len(i.Secret) != SecretBytes && len(i.Secret) != ticketBytes ||
+		len(i.Addresses) == 0 || len(i.Addresses) > MaxAddresses {
 		return Invitation{}, ErrDamaged
 	}
 	return i, nil

@@ -17,6 +17,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/invitation"
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/network"
@@ -92,7 +93,7 @@ func establish(ctx context.Context, cfg *Config) (s self, isNew bool, err error)
 		if s.rules, err = foundingRules(ctx, cfg); err == nil {
 			cfg.Log.Info("founding a network", "public", s.rules.Public, "closed", s.rules.Closed)
 		}
-	} else if s.rules, err = askRules(ctx, cfg, s.secret); err == nil {
+	} else if s.rules, err = askRules(ctx, cfg, &s.secret); err == nil {
 		err = agree(cfg, s.rules)
 	}
 	if err == nil {
@@ -148,14 +149,21 @@ func foundingRules(ctx context.Context, cfg *Config) (network.Rules, error) {
 	return rules, err
 }
 
-func askRules(ctx context.Context, cfg *Config, secret transport.Secret) (network.Rules, error) {
+// askRules also trades an invitation's ticket for the secret.
+func askRules(ctx context.Context, cfg *Config, secret *transport.Secret) (network.Rules, error) {
 	seeds, err := cfg.lookUp(ctx, cfg.JoinNames...)
 	if seeds = append(seeds, cfg.Join...); len(seeds) == 0 {
 		return network.Rules{}, BadSetting("address to join", err)
 	}
-	told := make(chan struct{})
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	told, expired := make(chan struct{}), secret.HasExpired(clock.New(cfg.Wall).Wall())
 	slow := time.AfterFunc(seedPatience, func() {
 		defer close(told)
+		if expired { // members had their say first, since this clock may be wrong
+			giveUp(errExpired)
+			return
+		}
 		cfg.Log.Warn("no peer to join has answered yet; check the address, and that its UDP port is open; "+
 			"a closed network answers only to an invitation", "join", seeds)
 		if cfg.Unanswered != nil {
@@ -167,13 +175,19 @@ func askRules(ctx context.Context, cfg *Config, secret transport.Secret) (networ
 			<-told
 		}
 	}()
-	return firstFittingRules(ctx, cfg, secret, seeds)
+	rules, err := firstFittingRules(ctx, cfg, secret, seeds)
+	if err != nil && errors.Is(context.Cause(ctx), errExpired) {
+		err = errExpired
+	}
+	return rules, err
 }
+
+var errExpired = api.Errorf(api.ErrInvalid, "cannot join: the invitation has expired; ask a member for a new one")
 
 // firstFittingRules passes over seeds of other networks and versions, since an address may have passed to a stranger.
 // One that cannot be understood may also be of the network that is meant, so the rest are then not awaited for ever.
 func firstFittingRules(
-	ctx context.Context, cfg *Config, secret transport.Secret, seeds []netip.AddrPort,
+	ctx context.Context, cfg *Config, secret *transport.Secret, seeds []netip.AddrPort,
 ) (network.Rules, error) {
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
@@ -197,14 +211,15 @@ func firstFittingRules(
 
 // greet returns the rules of the first seed that answers. It names that seed even if it cannot understand it.
 func greet(
-	ctx context.Context, conn transport.PacketConn, secret transport.Secret, seeds []netip.AddrPort,
+	ctx context.Context, conn transport.PacketConn, secret *transport.Secret, seeds []netip.AddrPort,
 ) (rules network.Rules, from netip.AddrPort, err error) {
-	welcome, err := transport.Hello(ctx, conn, secret, seeds...)
+	welcome, err := transport.Hello(ctx, conn, *secret, seeds...)
 	if other, is := errors.AsType[*transport.VersionError](err); is {
 		return rules, other.Addr, fmt.Errorf("cannot join: %w\n%s", err, upgradeAdvice)
 	} else if err != nil {
 		return rules, from, fmt.Errorf("joining %v: %w", seeds, err)
 	}
+	*secret = welcome.Secret
 	rules, err = network.Decode(welcome.Greeting)
 	return rules, welcome.Peer.Addr, err
 }

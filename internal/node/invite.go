@@ -6,11 +6,15 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/invitation"
 	"github.com/murmur-search/murmur/internal/standing"
 )
+
+// invitationLasts bounds a closed network's, which is left in mailboxes and chats.
+const invitationLasts = 30 * 24 * time.Hour
 
 // Invite returns the string by which a new peer joins this network.
 func (n *Node) Invite(ctx context.Context, addresses ...string) (api.Invitation, error) {
@@ -28,7 +32,8 @@ func (n *Node) Invite(ctx context.Context, addresses ...string) (api.Invitation,
 	if len(addresses) == 0 {
 		return api.Invitation{}, api.Errorf(api.ErrUnavailable, "no storing peer answers, so name the HOST:PORT of one")
 	}
-	text := invitation.Invitation{Network: n.rules.ID(), Secret: n.secret, Addresses: addresses}.Encode()
+	ticket := n.secret.Ticket(n.clock.Now().Add(invitationLasts))
+	text := invitation.Invitation{Network: n.rules.ID(), Secret: ticket, Addresses: addresses}.Encode()
 	return api.Invitation{Text: text, Addresses: addresses, Closed: n.rules.Closed}, nil
 }
 

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/crypto/nacl/box"
+
 	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/upload"
@@ -33,11 +35,14 @@ const (
 type Welcome struct {
 	Peer     peerid.Peer
 	Greeting []byte
+	// Secret is the network's, also for a hello with a ticket.
+	Secret Secret
 }
 
 type welcomeBody struct {
-	ID       peerid.ID `cbor:"1,keyasint,omitzero"`
-	Greeting []byte    `cbor:"3,keyasint,omitzero"`
+	ID           peerid.ID `cbor:"1,keyasint,omitzero"`
+	Greeting     []byte    `cbor:"3,keyasint,omitzero"`
+	SealedSecret []byte    `cbor:"4,keyasint,omitzero"`
 }
 
 // Hello asks who listens at addrs, resending until ctx ends, and returns the first answer.
@@ -97,6 +102,7 @@ func (e *Endpoint) sendHello(hello []byte, to netip.AddrPort) {
 // greeter says hello to some addresses, each under its own call id, until one answers.
 type greeter struct {
 	secret    Secret
+	applicant *applicant
 	addrs     []netip.AddrPort
 	firstCall uint64
 	result    chan helloResult
@@ -108,13 +114,20 @@ type helloResult struct {
 }
 
 func newGreeter(secret Secret, addrs []netip.AddrPort) *greeter {
-	return &greeter{secret: secret, addrs: addrs, firstCall: randomCallID(), result: make(chan helloResult, 1)}
+	return &greeter{secret, newApplicant(secret), addrs, randomCallID(), make(chan helloResult, 1)}
+}
+
+func (g *greeter) hello(call uint64) []byte {
+	if g.applicant != nil {
+		return g.applicant.hello(call)
+	}
+	return g.secret.hello(call)
 }
 
 func (g *greeter) greet(ctx context.Context, closed <-chan struct{}, send func([]byte, netip.AddrPort)) (Welcome, error) {
 	for delay := firstHelloDelay; ; delay = min(2*delay, maxHelloDelay) {
 		for i, addr := range g.addrs {
-			if hello := g.secret.hello(g.firstCall + uint64(i)); delay == firstHelloDelay {
+			if hello := g.hello(g.firstCall + uint64(i)); delay == firstHelloDelay {
 				send(hello, unmap(addr))
 			} else {
 				sendBothWays(hello, unmap(addr), send)
@@ -171,8 +184,14 @@ func (g *greeter) offer(p packet) bool {
 	if codec.Unmarshal(encoded, &body) != nil || !ed25519.Verify(body.ID[:], signedWelcome(p.header, encoded), signature) {
 		return false
 	}
-	g.report(Welcome{Peer: peerid.Peer{ID: body.ID, Addr: addr}, Greeting: body.Greeting}, nil)
-	return true
+	secret, ok := g.secret, true
+	if g.applicant != nil {
+		secret, ok = g.applicant.open(body.SealedSecret)
+	}
+	if ok {
+		g.report(Welcome{peerid.Peer{ID: body.ID, Addr: addr}, body.Greeting, secret}, nil)
+	}
+	return ok
 }
 
 func (g *greeter) report(welcome Welcome, err error) {
@@ -209,10 +228,17 @@ func (e *Endpoint) receiveHello(p packet, from netip.AddrPort) {
 		e.drop(DropMalformed)
 		return
 	}
-	body, err := encode(welcomeBody{ID: e.ID(), Greeting: e.greeting})
-	if err != nil || !e.mayAnswerStranger(from, prefixBytes+ed25519.SignatureSize+len(body)) {
+	welcome, applicant := welcomeBody{ID: e.ID(), Greeting: e.greeting}, e.keys.secret.applicantsKey(p, e.clock())
+	if applicant != nil { // blank until the work is known to be worth it
+		welcome.SealedSecret = make([]byte, len(e.keys.secret)+box.AnonymousOverhead)
+	}
+	if !e.mayAnswerStranger(from, prefixBytes+ed25519.SignatureSize+len(must(encode(welcome)))) {
 		return
 	}
+	if applicant != nil {
+		welcome.SealedSecret, _ = box.SealAnonymous(nil, e.keys.secret, applicant, nil) // only randomness could fail
+	}
+	body := must(encode(welcome))
 	prefix := appendPrefix(nil, kindWelcome, p.call)
 	e.write(slices.Concat(prefix, ed25519.Sign(e.key, signedWelcome(prefix, body)), body), p.local, from)
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"time"
 )
 
 // Secret is what the members of a closed network share. It is nil in an open one.
@@ -15,25 +16,30 @@ type Secret []byte
 func (s Secret) hello(call uint64) []byte {
 	hello := appendPrefix(make([]byte, 0, helloBytes), kindHello, call)
 	if s != nil {
-		hello = append(hello, s.helloMAC(hello)...)
+		hello = append(hello, s.mac("hello", hello)...)
 	}
 	return hello[:helloBytes]
 }
 
-func (s Secret) helloMAC(prefix []byte) []byte {
+const macBytes = sha256.Size
+
+func (s Secret) mac(use string, parts ...[]byte) []byte {
 	mac := hmac.New(sha256.New, s)
-	mac.Write([]byte("murmur transport hello\x00"))
-	mac.Write(prefix)
+	mac.Write([]byte("murmur transport " + use + "\x00"))
+	for _, part := range parts {
+		mac.Write(part)
+	}
 	return mac.Sum(nil)
 }
 
 // shuns reports whether p could draw an answer for a sender that lacks the secret.
-func (s Secret) shuns(p packet) bool {
+func (s Secret) shuns(p packet, now func() time.Time) bool {
 	switch {
 	case s == nil || p.kind == kindWelcome:
 		return false
 	case p.kind == kindHello:
-		return len(p.body) < sha256.Size || !hmac.Equal(p.body[:sha256.Size], s.helloMAC(p.header))
+		fromMember := len(p.body) >= macBytes && hmac.Equal(p.body[:macBytes], s.mac("hello", p.header))
+		return !fromMember && s.applicantsKey(p, now()) == nil
 	}
 	return p.kind == kindHinted || p.version != WireVersion
 }
