@@ -6,7 +6,7 @@
 
 **Cause.** Each of its 65,536 /48s had a place of its own.
 
-**Fix.** In a newly founded public network they share 256, as many as an IPv4 /16 has. One place for a /32 would let only one customer of a provider store.
+**Fix.** In a public network that is newly founded on IPv6 they share 256, as many as an IPv4 /16 has. One place for a /32 would let only one customer of a provider store.
 
 **Cost.** Of 100 members in one /32, about 17 stand by (computed). The rule is a flag in the network's id, so earlier releases cannot join such a network.
 

@@ -129,13 +129,14 @@ func firstSecret(cfg *Config) (transport.Secret, error) {
 }
 
 func foundingRules(ctx context.Context, cfg *Config) (network.Rules, error) {
-	public, err := foundedInPublic(ctx, cfg)
+	addr, err := foundingAddr(ctx, cfg)
 	if err != nil {
 		return network.Rules{}, err
 	}
+	public := network.IsPublic(addr)
 	rules := network.Rules{
 		Rate: cmp.Or(cfg.Rate, network.DefaultRate), Period: cmp.Or(cfg.Period, network.DefaultPeriod),
-		Work: *cmp.Or(cfg.Work, new(network.DefaultWork)), Public: public, FewPlaces: public,
+		Work: *cmp.Or(cfg.Work, new(network.DefaultWork)), Public: public, FewPlaces: public && addr.Is6(),
 		SmallShards: cfg.SmallShards,
 		Closed:      cfg.Closed,
 	}
@@ -218,6 +219,9 @@ func greet(
 		return rules, other.Addr, fmt.Errorf("cannot join: %w\n%s", err, upgradeAdvice)
 	} else if err != nil {
 		return rules, from, fmt.Errorf("joining %v: %w", seeds, err)
+	}
+	if *secret != nil && welcome.Secret == nil { // of another network, whatever rules it gives
+		return rules, welcome.Peer.Addr, nil
 	}
 	*secret = welcome.Secret
 	rules, err = network.Decode(welcome.Greeting)

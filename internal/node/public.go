@@ -10,20 +10,20 @@ import (
 	"github.com/murmur-search/murmur/internal/network"
 )
 
-// foundedInPublic reports whether the founder has an address that the whole internet can reach.
-func foundedInPublic(ctx context.Context, cfg *Config) (bool, error) {
+// foundingAddr returns the address that decides whether a new network is public, and its realm.
+func foundingAddr(ctx context.Context, cfg *Config) (netip.Addr, error) {
 	addr := cmp.Or(cfg.Advertise, localAddr(cfg.Conn)).Addr()
 	if cfg.AdvertiseName.Host != "" {
 		addrs, err := cfg.lookUp(ctx, cfg.AdvertiseName)
 		if len(addrs) == 0 {
-			return false, BadSetting("advertised address", err)
+			return addr, BadSetting("advertised address", err)
 		}
 		addr = addrs[0].Addr()
 	}
 	if addr.IsUnspecified() {
 		addr = publicIP(interfaceAddrs())
 	}
-	return network.IsPublic(addr), nil
+	return addr.Unmap(), nil
 }
 
 // publicIP prefers IPv4, which more clients have. A public IPv6 address beside a private IPv4 one is that of

@@ -10,6 +10,8 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/summons"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // Cutoffs take no slot, so that an author's posts never hold up a purge. They have a pace of their own instead,
@@ -22,6 +24,13 @@ type cutoffKind struct {
 func newCutoffPaces() *lru.Cache[cutoffKind, *rate.Limiter] {
 	paces, _ := lru.New[cutoffKind, *rate.Limiter](1024) // fails only for a size below 1
 	return paces
+}
+
+func (g *gate) ruleOnCutoff(ctx context.Context, cutoff *posting.Record, period uint64) (wire.Ruling, error) {
+	if !g.maySignCutoff(ctx, cutoff) {
+		return wire.Ruling{}, transport.ErrBusy
+	}
+	return wire.Ruling{Verdict: wire.Recalled, Signature: g.sign(freeIn(period), cutoff)}, nil
 }
 
 // maySignCutoff charges only for a new one, since anyone can repeat the author's others.

@@ -35,7 +35,7 @@ const (
 type Welcome struct {
 	Peer     peerid.Peer
 	Greeting []byte
-	// Secret is the network's, also for a hello with a ticket.
+	// Secret is the hello's, or what its ticket was traded for. That is nil if a stranger has answered.
 	Secret Secret
 }
 
@@ -184,14 +184,12 @@ func (g *greeter) offer(p packet) bool {
 	if codec.Unmarshal(encoded, &body) != nil || !ed25519.Verify(body.ID[:], signedWelcome(p.header, encoded), signature) {
 		return false
 	}
-	secret, ok := g.secret, true
+	secret := g.secret
 	if g.applicant != nil {
-		secret, ok = g.applicant.open(body.SealedSecret)
+		secret = g.applicant.open(body.SealedSecret)
 	}
-	if ok {
-		g.report(Welcome{peerid.Peer{ID: body.ID, Addr: addr}, body.Greeting, secret}, nil)
-	}
-	return ok
+	g.report(Welcome{peerid.Peer{ID: body.ID, Addr: addr}, body.Greeting, secret}, nil)
+	return true
 }
 
 func (g *greeter) report(welcome Welcome, err error) {

@@ -60,9 +60,12 @@ func (a *applicant) hello(call uint64) []byte {
 }
 
 // open returns the secret in a welcome, if the ticket was made with that.
-func (a *applicant) open(sealed []byte) (Secret, bool) {
+func (a *applicant) open(sealed []byte) Secret {
 	secret, ok := box.OpenAnonymous(nil, sealed, a.public, a.private)
-	return secret, ok && hmac.Equal(Secret(secret).ticket(a.ticket[:expiryBytes]), a.ticket)
+	if !ok || !hmac.Equal(Secret(secret).ticket(a.ticket[:expiryBytes]), a.ticket) {
+		return nil
+	}
+	return secret
 }
 
 // applicantsKey returns nil unless a hello was made with a ticket that is still good.

@@ -25,7 +25,7 @@ func TestATicketCannotBeProlongedOrItsHelloRedirected(t *testing.T) {
 			t.Errorf("byte %d can be altered", i)
 		}
 	}
-	if _, ok := a.open(must(box.SealAnonymous(nil, other, a.public, nil))); ok {
+	if a.open(must(box.SealAnonymous(nil, other, a.public, nil))) != nil {
 		t.Error("a stranger can give the applicant another secret")
 	}
 }
