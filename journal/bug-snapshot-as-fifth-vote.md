@@ -12,6 +12,7 @@
 
 **Cost.** One optional field. In a large network, a range that loses four voters while a fifth moves waits for a sixth, or for a day. A restart begins the peer's day anew. Earlier releases do not send the field.
 
-**What is left.** A snapshot [at its original's address](bug-snapshot-at-the-same-address.md) is a restart in every bit, and still counts.
+**What is left.** A snapshot [at its original's address](bug-snapshot-at-the-same-address.md) is a restart in every bit, and still counts: `TestKnownBugASnapshotAndItsOriginalEachGiveASetItsFifthVote`.
+We built a vote to spare for every restarted voter that has a history of the range. The twenty neighbours still saved, but a set that lost four voters while one restarted no longer did. That run, `TestASetThatLosesFourVotersWhileOneRestartsSavesUnderTheFlag`, is the snapshot's side with nobody beyond the cut.
 
 **Tests.** `TestAVoterThatStartsAtANewAddressIsNoFifthVote`, `TestAReformedSetOutvotesWhatItCannotCloseAndStaysInDoubt` and `TestAPeerSaysForADayThatItMayHaveHadADouble`.

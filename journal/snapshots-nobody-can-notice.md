@@ -24,4 +24,5 @@ Each has a harmless twin: another past that leaves the same bits on every disk t
 So the promises assume that a snapshot is declared, or that some peer which heard from it later is still there.
 
 `TestDisksThatHaveMissedNothingAnswerWhole` runs the first two twins, and that of backups on which `murmur mark-latest` was run: folders that were truly moved.
+`TestTwoFaultsThatLookLikeAnUnnoticedSnapshotLeaveNoFlag` runs the third.
 Sealing a folder before its move would not tell those apart, since a sealed folder can be backed up and restored too. That was not built.

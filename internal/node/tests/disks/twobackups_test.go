@@ -160,6 +160,25 @@ func TestKnownBugASnapshotThatNobodyNoticesHidesAPost(t *testing.T) {
 	})
 }
 
+// The running disks are those of the test above, but the second has only lost power, and nobody has posted.
+func TestTwoFaultsThatLookLikeAnUnnoticedSnapshotLeaveNoFlag(t *testing.T) {
+	Long(t)
+	OverDays(t, 16, 0, func(_ *testing.T, c *Calendar) {
+		ranked := c.RankedAt("beacon")
+		near, far := ranked[:7], ranked[7:]
+		time.Sleep(3 * time.Minute)
+		putBack, heal := copyFolders(far[0]), c.Part(near, far)
+		time.Sleep(2 * time.Minute)
+		c.KillAll(far)
+		putBack()
+		heal()
+		time.Sleep(Due)
+		startAll(c, slices.Concat(far[:2], far[3:]))
+		time.Sleep(4 * time.Minute)
+		c.Expect("beacon")
+	})
+}
+
 // Only the side's third member is left to name its newcomers.
 func TestARollCallMissesNewcomersWhomOnlyOneRemembers(t *testing.T) {
 	OverDays(t, 7, 0, func(_ *testing.T, c *Calendar) {

@@ -1,0 +1,29 @@
+package hostile
+
+import (
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+// The post was imported after a purge, and two of the three that saved it have crashed.
+// Its last holder has what it would if the post had been pending, and the purge had missed it.
+func TestTheLastCopyOfAPostThatIsDatedBeforeAPurgeIsRepaired(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		post, members := must(w.writersKey().Post(time.Now().Add(-time.Hour), word)), w.from(w.writersShard().Home)
+		w.plantOnHolders(w.recallOf(posting.CutoffID(post.Author, posting.AnyDate, posting.OrderAt(time.Now()))))
+		w.start()
+		w.plant(members[2:3], shard.Entry{Shard: w.writersShard(), Record: post})
+		for _, d := range members[:2] {
+			w.check(d.Close())
+		}
+		w.restart(members[2])
+		time.Sleep(2 * time.Minute)
+		w.stopInTurn(members[2:3])
+		if found, _ := w.search(w.reader, "from:"+post.Author.String()); len(found) != 1 {
+			w.Error("the saved post is lost")
+		}
+	})
+}
