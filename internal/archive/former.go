@@ -24,6 +24,8 @@ type Version struct {
 type reading struct {
 	texts []string
 	time  string
+	// undated is a text that was also published as if the record had no time.
+	undated string
 }
 
 var formerTextNames = []string{"fulltext", "text", "content", "body", "message", "post", "tweet", "tweettext"}
@@ -48,17 +50,29 @@ func formerReading(w *row) (former reading) {
 	}
 	for _, name := range formerTextNames {
 		at := named(textField, name)
-		if at < 0 || name == "text" && w.written(at) == "" && named(textField, "content") >= 0 {
+		if at < 0 {
 			continue
 		}
 		body := w.written(at)
-		if former.texts = []string{body}; isStatus(w.cells[at], w.cells) {
+		if name == "text" && body == "" && named(textField, "content") >= 0 {
+			former.texts = []string{formerWarned(first(warningField), "")} // in a table, the warning went out alone
+			continue
+		}
+		if former.texts = append(former.texts, body); isStatus(w.cells[at], w.cells) {
 			body = formerPlainText(body, func(shown, address string) string { return serverOf(shown, address, statusMentions(w.cells)) })
 		}
-		former.texts = append(former.texts, withWarning(first(warningField), body))
+		former.texts = append(former.texts, formerWarned(first(warningField), body))
 		break
 	}
 	return former
+}
+
+// formerWarned keeps a warning even if there is no text.
+func formerWarned(warning, body string) string {
+	if warning == "" {
+		return body
+	}
+	return "CW: " + warning + "\n\n" + body
 }
 
 // formerPlainText breaks lines only where a block ends, and adds to each link what afterLink says.
@@ -105,6 +119,11 @@ func (r *reader) versionsOf(d draft, today Record) (versions []Version) {
 		// The first release took 202401310930 for milliseconds.
 		if millis, err := strconv.ParseInt(value, 10, 64); err == nil && len(value) == len("202401310930") && millis > 0 {
 			add(body, time.UnixMilli(millis))
+		}
+	}
+	if body := tidy(d.former.undated); body != "" {
+		if at, err := r.timeOf(draft{}, body); err == nil {
+			add(body, at)
 		}
 	}
 	return versions

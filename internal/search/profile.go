@@ -23,6 +23,7 @@ func (r *Reader) Profile(ctx context.Context, key posting.Key) (answer api.Answe
 	}
 	shown, all := []*posting.Record{}, true
 	if found != nil {
+		r.unlisted.Add(key, struct{}{}) // it may be a rename of a version that this peer never saw
 		shown, all = r.show(start, []*posting.Record{found})
 	}
 	shown = slices.DeleteFunc(shown, (*posting.Record).IsRemoval)
@@ -30,6 +31,20 @@ func (r *Reader) Profile(ctx context.Context, key posting.Key) (answer api.Answe
 	answer.Results, answer.Partial = r.profilesOf(shown), !covered.whole() || !all
 	answer.Shards, answer.TookMS = []api.ShardAnswer{shardAnswer(term, covered)}, millisecondsSince(start)
 	return answer, ctx.Err()
+}
+
+// LearnProfile reads a key's profile in the background, at the link's pace, so that it has been seen afterwards.
+// It does nothing while another such read is under way.
+func (r *Reader) LearnProfile(key posting.Key) {
+	if r.ctx.Err() != nil || r.learning.Swap(true) {
+		return
+	}
+	r.workers.Go(func() {
+		defer r.learning.Store(false)
+		if found, sure := r.Find(r.ctx, shard.Author(key, shard.People), posting.ID(key)); found != nil && sure {
+			_, _ = r.See([]*posting.Record{found}) // or else the next request tries again
+		}
+	})
 }
 
 func (r *Reader) profilesOf(records []*posting.Record) []api.Profile {
