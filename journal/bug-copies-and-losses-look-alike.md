@@ -12,9 +12,6 @@ Not fixed.
 
 **What failed.** We took every identity for shared. The first and third were then gone, and a saved post that nobody had deleted stayed lost. By reading, every member's offline post would also wait for up to a day after the loss of its author's replicas.
 
-**Not tried.**
-
-- A pending post that only an absent replica had shows after a purge: `TestKnownBugAPostOnOneAbsentReplicaShowsUntilItsDeviceReturns`. Its fellows could refuse to copy what a cutoff covers, but a cancelled purge leaves saved posts under the same cutoff, and a copy does not say which cutoffs its device had heard of.
-- Nothing looks for a post after its first day: `TestKnownBugNoLookFindsALossAfterADay`. Looks that never end would cost every device in proportion to all that it has written.
+[A post on one absent replica](bug-post-on-absent-replica-outlives-purge.md) and [looks after the first day](bug-no-look-after-a-day.md) have entries of their own.
 
 **Not a bug any more.** An app's post was said to get past a purge where its author's shard has split. `TestAChildOfAnAuthorsShardRefusesAPostFromBeforeAPurge` passes with no change.

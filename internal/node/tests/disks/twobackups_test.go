@@ -160,7 +160,7 @@ func TestKnownBugASnapshotThatNobodyNoticesHidesAPost(t *testing.T) {
 	})
 }
 
-// The running disks are those of the test above, but the second has only lost power, and nobody has posted.
+// As in the test above, but the second has only lost power where the snapshot was taken, and nobody has posted.
 func TestTwoFaultsThatLookLikeAnUnnoticedSnapshotLeaveNoFlag(t *testing.T) {
 	Long(t)
 	OverDays(t, 16, 0, func(_ *testing.T, c *Calendar) {
