@@ -10,7 +10,7 @@
 
 **Rejected.** `internal/text` as WebAssembly, by reading. An app copies these files and needs no build, and could not read that one.
 
-**Cost.** One more file to copy, and one more request for each username of a query. A stream repeats it when a post comes over 10 s later.
+**Cost.** One more file to copy, and one more request for each username of a query. Its answer is kept for 10 s.
 
 **What is left.** A gateway that hides a profile defeats `-from:@name`, since that reads like a key without one. Of the false results that the peer's own test cases give as exclusions, it rejects 86%: it has no rules for hosts and links. A required word outside the Latin alphabet may be part of a longer one: `TestKnownBugTheJavaScriptModuleTakesPartOfAWordOutsideTheLatinAlphabet`.
 

@@ -14,6 +14,7 @@ const twins = new Map(["ىي", "ةه", "ـ"].map((pair) => [pair[0], pair.slice(
 /** @type {(char: string) => string} */
 const folded = (char) =>
   char
+    .replace(/\p{Default_Ignorable_Code_Point}/u, "")
     .normalize("NFKD")
     .toLowerCase()
     .replace(/[ァ-ヶヽヾ]/g, (kana) => String.fromCharCode(kana.charCodeAt(0) - 0x60))
@@ -26,6 +27,7 @@ const folded = (char) =>
  */
 const lettersOf = (text) =>
   text
+    .replaceAll("\u212a", " k ") // the kelvin sign
     .toLowerCase()
     .replace(/[^a-z0-9]/gu, (char) => ` ${[...folded(char)].join(" ")} `)
     .replace(/ +/g, " ");
@@ -121,7 +123,7 @@ function testOf(typed, me, names) {
   switch (name) {
     case "from": {
       if (/^(me|[0-9a-f]{64})$/.test(value)) return ({ author }) => (author === key ? yes : no);
-      const username = fold(signs).replace(/^from:@?|,+$/g, "");
+      const username = fold(typed).replace(/^ *from:@?|[, ]+$/g, "");
       names.add(username);
       return isBy(username);
     }

@@ -118,6 +118,22 @@ async function requestJSON(url, init) {
 }
 
 /**
+ * Repeats a request of the module's own while the gateway asks for a short wait.
+ * @type {<T>(ask: () => Promise<T>) => Promise<T>}
+ */
+async function withinTheRate(ask) {
+  for (let waited = 0; ; ) {
+    try {
+      return await ask();
+    } catch (error) {
+      const wait = error instanceof MurmurError && error.retryAfter ? Math.max(error.retryAfter, 1) * 1000 : Infinity;
+      if (!((waited += wait) <= silenceMs)) throw error;
+      await new Promise((resolve) => setTimeout(resolve, wait));
+    }
+  }
+}
+
+/**
  * Takes null, as a form or a database gives it, for a field that is left out.
  * @type {<T extends object>(draft: T | null) => Partial<T>}
  */
@@ -149,6 +165,8 @@ export class Gateway {
   #base;
   #memory;
   #secret;
+  /** @type {Map<string, {keys: string[], areAll: boolean, askedAt: number}>} */
+  #bearers = new Map();
 
   /**
    * Use connect.
@@ -174,7 +192,7 @@ export class Gateway {
   search = async (query, page) => {
     const answer = await this.#get("/v1/search", { q: query, as: this.key, ...page });
     const [posts, matches] = [await this.#posts(answer.results), matcher(query, this.key)];
-    const bearers = await this.#bearers(posts.length > 0 ? matches.names : []);
+    const bearers = await this.#bearersFor(posts, matches);
     const checked = sifted(answer, posts, (post) => matches(post, bearers));
     return { ...checked, suggestions: answer.suggestions ?? [] };
   };
@@ -229,19 +247,12 @@ export class Gateway {
   async *follow(query, { signal, resume } = {}) {
     const matches = matcher(query, this.key);
     const reply = request(this.#url("/v1/search/live", { q: query, as: this.key, resume }), { signal });
-    let [bearers, askedAt] = [new Map(), -Infinity];
-    /** @param {Post} post */
-    const belongs = async (post) => {
-      if (Math.abs(Date.now() - askedAt) < dueMs && matches(post, bearers)) return true;
-      // A failed look costs one post, which is owned up to, and not the stream.
-      [askedAt, bearers] = [Date.now(), await this.#bearers(matches.names).catch(() => new Map())];
-      return matches(post, bearers);
-    };
     for await (const { event, data } of serverSentEvents(reply)) {
       const [post] = event === "post" ? await this.#posts([data]) : [];
       const { id, since, until, only_late, error } = data;
       if (event !== "post") yield { event, id, since, until, only_late, error };
-      else yield post && (await belongs(post)) ? { event, post } : { event: "rejected" };
+      else if (post && matches(post, await this.#bearersFor([post], matches))) yield { event, post };
+      else yield { event: "rejected" };
     }
   }
 
@@ -428,29 +439,44 @@ export class Gateway {
   }
 
   /**
-   * Finds the keys whose signed profiles have some usernames. Those come first in a search for people.
-   * @param {string[]} names
-   * @returns {Promise<import("./matching.mjs").Bearers>}
+   * Returns the bearers of a query's usernames. Recent ones will do, unless they would leave a post out.
+   * @param {Post[]} posts
+   * @param {ReturnType<typeof matcher>} matches
    */
-  async #bearers(names) {
+  async #bearersFor(posts, matches) {
+    const now = Date.now();
+    for (const [name, { askedAt }] of this.#bearers) if (Math.abs(now - askedAt) >= dueMs) this.#bearers.delete(name);
+    const bearers = new Map(this.#bearers);
+    const [unknown, recent] = [false, true].map((has) => matches.names.filter((name) => bearers.has(name) === has));
+    for (const names of [unknown, recent]) {
+      if (posts.every((post) => matches(post, bearers))) break;
+      const asking = names.map(async (name) => {
+        const found = { ...(await this.#bearersOf(name)), askedAt: now };
+        for (const known of [bearers, this.#bearers]) known.set(name, found);
+      });
+      await Promise.all(asking);
+    }
+    return bearers;
+  }
+
+  /**
+   * Finds the keys whose signed profiles have a username. Those come first in a search for people.
+   * @param {string} name
+   */
+  async #bearersOf(name) {
     const maxPages = 6; // a peer refuses a name that over a hundred bear
-    /** @param {string} name */
-    const bearersOf = async (name) => {
-      const keys = [];
-      for (let page = 0, cursor; page < maxPages; page++) {
-        const answer = await this.#get("/v1/people", { q: name, cursor });
-        const profiles = await this.#profiles(answer.results);
-        const exact = profiles.filter(({ username }) => fold(username) === name);
-        const current = exact.filter((profile) => this.#isNewest(profile));
-        keys.push(...current.map(({ key }) => key));
-        const isWhole = !answer.partial && current.length === exact.length;
-        cursor = answer.next;
-        if (!isWhole || !cursor || exact.length < profiles.length) return { keys, areAll: isWhole };
-      }
-      return { keys, areAll: false };
-    };
-    const found = await Promise.all(names.map(bearersOf));
-    return new Map(names.map((name, i) => [name, found[i]]));
+    const keys = [];
+    for (let page = 0, cursor; page < maxPages; page++) {
+      const answer = await withinTheRate(() => this.#get("/v1/people", { q: name, cursor }));
+      const profiles = await this.#profiles(answer.results);
+      const exact = profiles.filter(({ username }) => fold(username) === name);
+      const current = exact.filter((profile) => this.#isNewest(profile));
+      keys.push(...current.map(({ key }) => key));
+      const isWhole = !answer.partial && current.length === exact.length;
+      cursor = answer.next;
+      if (!isWhole || !cursor || exact.length < profiles.length) return { keys, areAll: isWhole };
+    }
+    return { keys, areAll: false };
   }
 
   /** @param {string} key */

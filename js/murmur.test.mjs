@@ -116,19 +116,22 @@ test("a true post that was not asked for is left out", async () => {
 
 test("a username takes its bearer's signed profile", async () => {
   const cy = await connect(url, { keys: await newKeys() });
-  const [name, word] = [`Çy${cy.key?.slice(0, 20)}`, `tern${cy.key}`];
+  const [name, word] = [`Çyㅋ${cy.key?.slice(0, 20)}`, `tern${cy.key}`];
   await cy.setProfile({ username: name });
   const [his, hers] = [await saved(cy.publish({ text: word })), await saved(ann.publish({ text: word }))];
   while ((await bob.people(name)).results.length === 0) await new Promise((resolve) => setTimeout(resolve, 500));
   /** @param {string} query */
-  const found = async (query) => (await bob.search(`${word} ${query}`)).results.map(({ id }) => id);
+  const found = async (query, by = bob) => (await by.search(`${word} ${query}`)).results.map(({ id }) => id);
   /** @type {(people: (path: string) => Promise<Response>) => void} */
   const showingBoth = (people) =>
     lying((path, init) =>
       path.includes("/v1/people") ? people(path) : honestFetch(`${path.split("?")[0]}?q=${word}`, init),
     );
-  showingBoth(honestFetch);
+  let asked = 0;
+  const refusal = () => Response.json({ error: { code: "rate_limited", retry_after: 1 } }, { status: 429 });
+  showingBoth(async (path) => (asked++ === 0 ? refusal() : honestFetch(path)));
   assert.deepEqual([await found(`from:@c${name.slice(1)}`), await found(`-from:@${name}`)], [[his], [hers]]);
+  assert.equal(asked, 3); // the second search doubts what it knows, since that rejects a post
   const events = [];
   for await (const { event, post } of bob.follow(`${word} from:@${name}`)) {
     if (event === "current") break;
@@ -136,7 +139,7 @@ test("a username takes its bearer's signed profile", async () => {
   }
   assert.deepEqual(events, [his, "rejected"]);
   showingBoth(changing((answer) => Object.assign(answer, { results: [], partial: true })));
-  assert.deepEqual([await found(`from:@${name}`), await found(`-from:@${name}`)], [[], []]);
+  assert.deepEqual([await found(`from:@${name}`, cy), await found(`-from:@${name}`, cy)], [[], []]);
 });
 
 test("a profile never goes back", async () => {

@@ -87,7 +87,7 @@ func (c *MuteListChange) FinishWithdrawal(ctx context.Context, writer ListWriter
 	}
 	_, err = c.delete(ctx, writer, slices.DeleteFunc(notAmong(parts, c.made), func(part MuteListPart) bool {
 		id, _ := posting.ParseID(part.ID) // the peer wrote it
-		return id.Time().After(at)
+		return id.Time().After(at) && !part.withdrawn
 	}))
 	return err
 }
@@ -285,7 +285,7 @@ func ownParts(ctx context.Context, writer ListWriter, key string) (parts []MuteL
 		switch ofList := len(parts) < shown || write.Key == key && IsMuteListPart(write.Text, write.Labels); {
 		case ofList && write.Kind == PostWrite:
 			part := partOf(id, write.Payload)
-			part.pending = true
+			part.pending, part.withdrawn = true, write.Held == ByPurge
 			parts = append(parts, part)
 		case ofList:
 			deleting = true

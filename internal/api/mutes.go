@@ -63,8 +63,8 @@ type MuteListReceipt struct {
 type MuteListPart struct {
 	ID   string
 	Keys []posting.Key
-	// pending says that it is still in this peer's outbox.
-	pending bool
+	// pending says that it is still in this peer's outbox, and withdrawn that a withdrawal or purge holds it there.
+	pending, withdrawn bool
 }
 
 // IsMuteListPart reports whether a post belongs to its author's list.

@@ -117,6 +117,9 @@ func TestTheJavaScriptModuleReadsPlainQueriesAsAPeerDoes(t *testing.T) {
 func TestTheJavaScriptModulePassesTheMatchesOfOddQueries(t *testing.T) {
 	v := verdicts{{Query: "from:ana", matches: true}, {Query: "storm -from:bob", Text: "storm", matches: true}}
 	r := rand.New(rand.NewPCG(1, 2))
+	for query, post := range map[string]string{"abcd": "ab\u3164cd", `"ab cd"`: "ab \u3164cd", "ab": "ab\u212a"} {
+		v.add(query, post, 1)
+	}
 	soup := strings.Split("storm|drill|cut|storm|drill|cut|OR|AND|NOT|(|)|-|-|\"|\"|,|+|#|@|.|'|_|:|/|1| | | | | | | | |"+
 		"\x01|\t|\u0085|\u00a0|\u00ad|\u200b|\u200c|\ufeff|\u0301|¨|™|—|，|“|（|⁽|﹣|＃|é|🌧|雨|"+
 		fmt.Sprintf("from:%x", [32]byte{1}), "|")

@@ -330,6 +330,28 @@ func TestAPublishingFinishesAWithdrawalThatIsPendingElsewhere(t *testing.T) {
 	})
 }
 
+func TestAHeldPartGivesTheNextPublishingNoKeys(t *testing.T) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		refuses, phone := withoutNewPosts(w), w.Phone()
+		laptop := w.LaptopOf(phone)
+		mutePests(w, laptop, 3)
+		Must(laptop.PublishMutes(w.Ctx, "", true))
+		Must(0, phone.SetMuted(w.Ctx, pest(9), true))
+		refuses.Store(true)
+		Must(phone.PublishMutes(w.Ctx, "", true))
+		Offline(phone, true)
+		time.Sleep(Due)
+		refuses.Store(false)
+		Must(laptop.PublishMutes(w.Ctx, "", false))
+		Offline(phone, false)
+		time.Sleep(time.Minute)
+		Must(phone.PublishMutes(w.Ctx, "", true))
+		if w.Drain(phone); len(publicMutes(w, laptop)) != 1 {
+			t.Errorf("the list has %d keys, want the phone's one", len(publicMutes(w, laptop)))
+		}
+	})
+}
+
 // withoutNewPosts keeps an author's shard from taking posts while the result is set.
 func withoutNewPosts(w *World) *atomic.Bool {
 	var refuses atomic.Bool
