@@ -103,6 +103,8 @@ inline endLease() {
 #define paid(s)         (copied(s) || !rule(PAY_WHEN_RENAMED) && peer[s].holds <= me.holds)
 #define keepsDebts      (has(heard, _pid) || me.owed == 0)
 #define leftLongAgo(q, s) (s != peer[q].named && keepsDebts && (has(past[q * SETS + s], _pid) || me.leased && !rule(LEFT_BEFORE)))
+/* The code also wants most of the set's votes from those renewals, since its polls take time. */
+#define closedBefore(q, s) (s != peer[q].named && has(heard, _pid) && has(past[q * SETS + s], _pid))
 
 /* Any poll may be lost, so trying every group of reports covers the greatest group too. */
 inline gather() {
@@ -110,10 +112,10 @@ inline gather() {
 	for (i : 0 .. PEERS - 1) {
 		if
 		:: has(heard, i) && (!caught(i) || rule(LIARS_LIST_TOO)) ->
-			lists = lists | peer[i].open;
 			debts = debts | (rule(DEBTS_TRAVEL) || i == _pid -> peer[i].owed : 0);
 			anyRooted = anyRooted | (peer[i].rooted && !caught(i));
 			for (x : 0 .. SETS - 1) {
+				lists = lists | (has(peer[i].open, x) && !closedBefore(i, x) -> one(x) : 0);
 				wanted = wanted | (has(peer[i].open, x) && !leftLongAgo(i, x) -> one(x) : 0)
 			}
 		:: else

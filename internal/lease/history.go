@@ -65,7 +65,8 @@ type State struct {
 	// AsOf is the time before which every saved write is here.
 	AsOf time.Duration
 	// called is the latest DoubtUntil that a roll call of this peer has answered, under the set that it names.
-	called int64
+	called  int64
+	ballots ballots
 }
 
 // Founded returns the state of a peer that holds everything ever written.

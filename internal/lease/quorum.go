@@ -26,6 +26,8 @@ type demand struct {
 	in    scope
 	// heldTo is the time before which the peer has every write in that scope, or owes it.
 	heldTo time.Duration
+	// earlier are the votes of its renewals so far.
+	earlier ballots
 	// mayOwe says which replicas it would do without. It is set where the scope is voted.
 	mayOwe func(replicas Set) bool
 	// incurs says that those may be new debts.
@@ -34,11 +36,10 @@ type demand struct {
 	lenient bool
 }
 
-// newestQuorum returns a quorum from the shortest prefix of reports that holds one, in their order.
+// newestQuorum returns a quorum from the shortest prefix of the greatest that holds one, in their order.
 // It prefers one with the first report, which is the peer's own. A prefix must owe just what all the reports do:
 // it can seem to owe less, by leaving out a disk that has gone back or the fellow that knows it.
-func (d *demand) newestQuorum(reports []Report) []Report {
-	greatest := d.quorum(reports)
+func (d *demand) newestQuorum(greatest []Report) []Report {
 	debts := d.debts(greatest)
 	for n := d.named.Replicas().Majority(); n < len(greatest); n++ {
 		group := d.quorum(greatest[:n])
@@ -59,8 +60,13 @@ func (d *demand) quorum(group []Report) []Report {
 	}
 	needed := func(s Set) bool { return d.in != voted || !d.mayOwe(s) }
 	needy := func(r Report) bool {
-		return slices.ContainsFunc(r.Open, unclosed) || slices.ContainsFunc(r.Forced, unclosed) ||
-			slices.ContainsFunc(d.uncopied(&r.History, group), needed)
+		for i, open := range r.Open {
+			// What followed a set that the peer has closed is in its own history, so it must be in the group.
+			if unclosed(open) && (group[0].From != d.self || !d.earlier.closedAfter(r.leftAt(i), open)) {
+				return true
+			}
+		}
+		return slices.ContainsFunc(r.Forced, unclosed) || slices.ContainsFunc(d.uncopied(&r.History, group), needed)
 	}
 	for (d.hasReplicas(group) || d.mayOweReplicas(group)) && !unclosed(d.named) && slices.ContainsFunc(group, anchors) {
 		first := slices.IndexFunc(group, needy)
@@ -236,6 +242,8 @@ const (
 	provenVotes                 // those of witnesses that have caught up
 )
 
+func (h *History) isFirm() bool { return h.Proven || h.Active && !h.Reformed() }
+
 func closesBy(by standard, group []Report, s, named Set) bool {
 	if s.IsPool() {
 		return false
@@ -251,7 +259,7 @@ func closesBy(by standard, group []Report, s, named Set) bool {
 				liars = liars.with(rank)
 			}
 		case by != anyVotes && !r.witnesses(s, named, Set.Same):
-		case r.Proven || by != provenVotes && r.Active && !r.Reformed():
+		case r.Proven || by != provenVotes && r.isFirm():
 			steady = steady.with(rank)
 		default:
 			restarted = append(restarted, *r)

@@ -78,13 +78,17 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 		if d.incurs && outrun {
 			break // others do without its old sets, so it waits to join them
 		}
-		d.self = self.ID
-		group := d.newestQuorum(voters)
+		if d.self = self.ID; s.Rooted {
+			d.earlier = s.ballots
+		}
+		greatest := d.quorum(voters)
+		group := d.newestQuorum(greatest)
 		if !s.mayJoin(self.ID, group) {
 			outrun = outrun || group != nil
 			continue
 		}
 		s.History = d.outcome(s.History, self, group, usable)
+		s.ballots = s.ballots.with(greatest, s.Named)
 		s.countWaits(usable)
 		s.AsOf = max(s.AsOf, group[len(group)-1].Asked)
 		return s, true

@@ -243,6 +243,7 @@ func (t *table) coalesce() {
 			if last := &joined[n]; last.Hi+1 == s.Lo && last.rank == s.rank && last.name == s.name &&
 				last.bare == s.bare && last.AsOf == s.AsOf && last.Settled() == s.Settled() &&
 				last.Equal(&s.History) && last.sameProposal(&s) && last.roll.same(&s.roll) {
+				last.State = last.Joined(&s.State)
 				last.Hi, last.Since = s.Hi, max(last.Since, s.Since)
 				if s.resumed.After(last.resumed) {
 					last.resumed = s.resumed
