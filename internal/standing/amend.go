@@ -76,6 +76,29 @@ func (s *State) strikeEvicted(c *Census, now Time) {
 			s.strike(st)
 		}
 	}
+	if s.level == Whole && !mayStrike && c.count((*voter).standsBy) > 0 {
+		s.strikeSome(c)
+	}
+}
+
+// strikeSome lets a baseline follow any number of resignations, as if they had come one after another. Each peer
+// takes them in ring order, so that all strike the same, and stays Whole on the votes of the rest.
+func (s *State) strikeSome(c *Census) {
+	backs := func(v *voter) bool {
+		st := s.find(v.Member)
+		return v.firm() && v.seats() && st != nil && !st.struck && (st.live || v.Resigned)
+	}
+	unstruck := c.counted - c.struck
+	for i := range s.seats {
+		st := &s.seats[i]
+		if !st.counts || st.live || st.struck || !reaches(ampleShare, unstruck-1, c.counted) {
+			continue
+		}
+		if spares(c.count(func(v *voter) bool { return v.Member != st.Member && backs(v) }), c.total()) {
+			s.strike(st)
+			unstruck--
+		}
+	}
 }
 
 // tableIsEveryone reports whether all others in the table are Whole, on a baseline of just that table. Any further
