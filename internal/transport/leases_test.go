@@ -7,23 +7,21 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/upload"
 )
 
-// Its own calls take all that a share gains, so no answer would ever be paid for out of that.
+// The share is so deep in debt that no answer could be paid for out of it.
 func TestAPeerWhoseUpkeepIsSpentStillAnswersWhatALeaseDependsOn(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		const span, polls = 5 * time.Second, 10
-		b, fellow, stranger, other := n.start(0, Config{}), n.start(1, Config{}), n.start(2, Config{}), n.start(3, unlimited)
+		b, fellow, stranger := n.start(0, Config{}), n.start(1, Config{}), n.start(2, Config{})
 		poll := Method[order, []byte]{Code: 200, Class: Membership, Leases: true}
 		poll.Handle(b.Endpoint, func(_ context.Context, _ peerid.Peer, o order) ([]byte, error) { return o.fill(), nil })
 		b.ask(ping, fellow, order{})
 		var wg sync.WaitGroup
-		wg.Go(func() {
-			for range (span + 2*time.Second) / (5 * time.Millisecond) {
-				wg.Go(func() { _ = b.try(ping, other, order{Cargo: make([]byte, 1000)}, time.Second) })
-				time.Sleep(5 * time.Millisecond)
-			}
-		})
+		b.mu.Lock()
+		b.outflow.Call(b.now(), upload.Upkeep, 10*DefaultUploadBitsPerSecond, nil)
+		b.mu.Unlock()
 		time.Sleep(2 * time.Second)
 		var known, unknown outcomes
 		known.offer(&wg, fellow, b, poll, 400, span/polls, span)
