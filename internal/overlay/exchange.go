@@ -10,7 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
-	"github.com/murmur-search/murmur/internal/upload"
 )
 
 const (
@@ -122,7 +121,7 @@ func (o *Overlay) serveExchange(ctx context.Context, from peerid.Peer, req Excha
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	rep := ExchangeReply{Status: o.status(), Arc: o.table.arc(), Observed: from.Addr}
-	if req.Limit <= nearFacts && o.ep.Pressed(upload.Upkeep) {
+	if req.Limit <= nearFacts && o.ep.PressedForUpkeep() {
 		// A seed has many askers at once. Their nearest neighbours can tell them the rest.
 		req.Limit = min(req.Limit, 2)
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
-	"github.com/murmur-search/murmur/internal/upload"
 )
 
 func (o *Overlay) seedAddresses(ctx context.Context) []netip.AddrPort {
@@ -141,7 +140,7 @@ func (o *Overlay) expectVisitor(p peerid.Peer, within *transport.Allowance) {
 		o.mu.Lock()
 		unproven := o.others.greeters[p]
 		o.mu.Unlock()
-		receives := unproven && !o.ep.Pressed(upload.Upkeep) && o.receives(p, within)
+		receives := unproven && !o.ep.PressedForUpkeep() && o.receives(p, within)
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		if receives {

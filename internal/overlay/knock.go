@@ -8,7 +8,6 @@ import (
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
-	"github.com/murmur-search/murmur/internal/upload"
 )
 
 const (
@@ -149,7 +148,7 @@ func (k *knocker) helpers(asker peerid.Peer, self ring.Position) []peerid.Peer {
 	add(visitors, preferred)
 	add(members, knockers)
 	add(visitors, knockers)
-	if !k.ep.Pressed(upload.Upkeep) { // a seed in a burst leaves that to the asker's next test
+	if !k.ep.PressedForUpkeep() { // a seed in a burst leaves that to the asker's next test
 		add(members, maxKnockers)
 	}
 	return helpers

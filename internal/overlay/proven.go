@@ -6,7 +6,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/upload"
 )
 
 // MemberReceives reports whether the sender of a request, whose method Prompts, is a member that receives at that
@@ -19,7 +18,7 @@ func (o *Overlay) MemberReceives(request context.Context, from peerid.Peer) bool
 	listed := e != nil && e.Peer == from
 	proven := listed && e.proven
 	o.mu.Unlock()
-	if proven || !listed || o.ep.Pressed(upload.Upkeep) || !o.CallerReceives(request, from) {
+	if proven || !listed || o.ep.PressedForUpkeep() || !o.CallerReceives(request, from) {
 		return proven
 	}
 	o.mu.Lock()

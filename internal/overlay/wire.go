@@ -276,7 +276,7 @@ func ask[Req any, Rep reporter](ctx context.Context, rt *router, m transport.Met
 	if err == nil {
 		rt.heard(to, rep.status(), took)
 		rt.withContact(to, func(c *contact) { c.token = *m.Token })
-	} else if !answered(err) {
+	} else if !answered(err) && !errors.Is(err, transport.ErrUnsent) {
 		rt.missed(to, took)
 	}
 	return rep, err

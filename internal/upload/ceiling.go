@@ -46,7 +46,7 @@ func (c *ceiling) left(now time.Duration, bytes int) {
 
 func (c *ceiling) hasRoom(now time.Duration, share Share, bytes int) bool {
 	limit := usualCeiling
-	if share == Upkeep {
+	if share == Upkeep || share == Tending {
 		limit = upkeepCeiling
 	}
 	return float64(c.used(now)+bytes) <= limit.Seconds()*c.bytesPerSecond

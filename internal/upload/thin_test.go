@@ -21,9 +21,9 @@ func measuredAt(setBits, linkBits int) *Scheduler[int] {
 // Among neighbours that come and go, polls and pings take about 5 kB a second.
 func TestABusyThinLinkKeepsNoUpkeepWaiting(t *testing.T) {
 	s := measuredAt(DefaultBitsPerSecond, 128_000)
-	s.credit.spent[Upkeep] = 0
+	s.credit.spent[Tending] = 0
 	for now := time.Duration(0); now < time.Minute; now += 50 * ms {
-		if !s.Call(now, Upkeep, 250, 0) {
+		if !s.Call(now, Tending, 250, 0) {
 			t.Fatalf("a poll waits after %v", now)
 		}
 	}
@@ -42,7 +42,7 @@ func TestALinkThatIsOnlyBelowAGenerousSettingKeepsTheUsualWeights(t *testing.T) 
 func TestAWriteWaitsNoLongerThanTheShortageThatHeldItUp(t *testing.T) {
 	s := New[int](DefaultBitsPerSecond)
 	s.credit.resize(leastRate)
-	s.Call(0, Upkeep, 5000, 0)
+	s.Call(0, Tending, 5000, 0)
 	s.Call(0, Posting, 10_000, 0)
 	var now time.Duration
 	for wait := s.Begin(now, Posting, 1000); wait > 0; wait = s.Begin(now, Posting, 1000) {
