@@ -2,6 +2,7 @@ package search
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -29,7 +30,7 @@ func union(parts []finder, share func(want int) int) finder {
 		first := q
 		first.want, first.enough = share(q.want), u.bar
 		heard := make(chan int, len(parts))
-		for i := range parts {
+		for _, i := range rand.Perm(len(parts)) { // if time runs out, the next page reaches others
 			u.start(ctx, func() {
 				u.hear(i, parts[i](ctx, first))
 				heard <- i

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/peerid"
 )
@@ -40,4 +41,11 @@ func (e *Endpoint) awaitTurn(ctx context.Context, to peerid.ID) (done func(), er
 		leave()
 		return nil, ctx.Err()
 	}
+}
+
+// QueueFor is how long a call of a class would wait behind our own.
+func (e *Endpoint) QueueFor(class Class) time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.outflow.Queue(e.now(), callShare(class, false))
 }
