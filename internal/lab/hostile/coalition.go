@@ -34,10 +34,10 @@ func behaviours() []behaviour {
 			forgePages(forgeries()...), misplaceRecords(), poisonRepair(forgeries()...), forgeRulings(), mimicPosts(),
 		)},
 		{"withhold", slices.Concat(withholdPages(concealments()...), dropWrites(), falseSummaries())},
-		{"resurrect", resurrect()},
+		{"resurrect", slices.Concat(resurrect(), excuseDeletes())},
 		{"mislead", slices.Concat(
 			lieAboutRoutes(routeLies()...), lieAboutSets(), lieAboutStatus(), voteAgainstLive(),
-			inventHandovers(inventions()...), inventEvictions(), lieAsReader(),
+			inventHandovers(inventions()...), inventEvictions(), lieAsReader(), claimAsTwins(),
 		)},
 		{"silent", keepSilent()},
 		{"flood", slices.Concat(flood(floods()...), endlessSummaries(), cheatRate(), fillWithProfiles(falseHome, cardShard))},

@@ -1,9 +1,13 @@
 package hostile
 
 import (
+	"context"
 	"crypto/ed25519"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -21,6 +25,24 @@ func lieAsReader() []trick {
 			return wire.Finding{Vote: &vote}, nil
 		}),
 	}
+}
+
+// excuseDeletes tells an author's replicas, on its own signature, that a delete has reached all of the post's terms.
+func excuseDeletes() []trick {
+	return every(time.Second, func(ctx context.Context, a *agent) {
+		graves := a.graves.Values()
+		if len(graves) == 0 {
+			return
+		}
+		post := graves[len(graves)-1].Record
+		tombstone := a.tombstoneOf(post.ID)
+		copy(tombstone[authorAt:], post.Author[:])
+		cleared := wire.Cleared{Winner: posting.SumOf(tombstone), Losers: []posting.Sum{post.Sum}, ID: post.ID}
+		cleared.Signature = ed25519.Sign(a.signer.Secret, cleared.Message(a.signer.Network))
+		for _, replica := range a.honest(a.replicasOf(ctx, shard.Author(post.Author, shard.Posts).Position())) {
+			_, _ = ask(ctx, a, wire.ClearedMethod, replica, cleared) // the audit shows whether it was believed
+		}
+	})
 }
 
 // inventEvictions tells whoever merges views with it that a made-up voter has evicted them.

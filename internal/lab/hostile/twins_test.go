@@ -1,8 +1,6 @@
 package hostile
 
 import (
-	"crypto/ed25519"
-	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
@@ -26,11 +24,8 @@ type twins struct {
 func (w *world) startWithTwins() twins {
 	w.corrupt([]*device{w.writer})
 	w.start()
-	drawn := func(n uint32) posting.Signer {
-		seed := append(binary.BigEndian.AppendUint32(nil, n), make([]byte, 28)...)
-		return posting.Signer{Network: w.rules.ID(), Secret: ed25519.NewKeyFromSeed(seed)}
-	}
-	t := twins{world: w, first: drawn(36984286), second: drawn(76249488)}
+	t := twins{world: w}
+	t.first, t.second = twinKeys(w.rules.ID())
 	claims := shard.Author(t.first.Key(), shard.Claims)
 	if claims != shard.Author(t.second.Key(), shard.Claims) {
 		w.Fatal("the keys do not share a shard")
