@@ -17,4 +17,24 @@
 
 **Test.** `TestAWalkGetsOnThoughOneReadTakesAllOfTheUploadAndTheTime`.
 
-**Partly back.** At 9ff3e7ed the same script gives 20, 20, 20, 20, 19 and 5 posts, and failed in 3 runs of 3. At 34c69222 it gave six full pages in 2 of 2. The likely cause, not traced, is [the further contact](bug-three-liars-give-a-whole-answer.md) that each of the 300 lookups asks.
+## It came back
+
+After [the rule of four](bug-three-liars-give-a-whole-answer.md), the same script gave 20, 20, 20, 20, 19 and 5 posts.
+
+**Cause.** Pages that cost a little more used up the upload sooner, and a reader took its own queue for others' silence. After 100 ms it asked the standbys, and after 450 ms it dropped an author's remembered routes and began again.
+Each page also began with the same authors, so it never reached the rest.
+
+**Fix.** A read adds the queue to its round trips. Remembered routes get the full time while upload is short. A union's parts start in a random order.
+
+| Single runs on real peers | Shards that answered for pages 3 to 6 | Shortest of eight pages |
+|---|---|--:|
+| Routes kept | 51 to 78 | 11 |
+| and a random order | 57 to 75 | 20 |
+| Routes kept, and hedges 600 ms later | 105 to 111 | 18 |
+| All three, with the measured queue | 107 to 111 | 20 |
+
+Keeping the routes was enough in virtual time, where it raised about 30 shards to 88. The real script still failed with it alone.
+
+**Cost.** If all remembered holders of an author are gone while upload is short, one page is flagged.
+
+**Test.** `TestPagesAmong300AuthorsStayFullAtTheDefaultUpload`.

@@ -1,16 +1,17 @@
-# Beside two liars, the fourth page leaves a long list flagged and lacking
+# Beside two liars, a long list stayed flagged and lacking
 
-**Open.** **Found by** the project's hand-over schedules. Of 59 seeds from 3001, three fail their audit with `saved write lost`: 3023, 3030 and 3031. All three pass at 34c69222, before [the rule of four](bug-three-liars-give-a-whole-answer.md).
+**Found by** the project's hand-over schedules. Seeds 3023, 3030 and 3031 failed their audit with `saved write lost`, after [the rule of four](bug-three-liars-give-a-whole-answer.md).
 
-**How it shows.** Two replicas of a busy term are hostile, and two in every twelve members beyond them. Later pages of the audit lack a backdated post. The printed ones are all flagged.
+**How it showed.** Two replicas of many of a busy term's shards forged. Later pages of the audit were flagged, and lacked a post.
 
-**Cause.** In 3023, reads of new children get three sure pages, and two from standbys that have no copy yet. Each such read waits, and ends in doubt.
-In 3030 the fourth page comes, but the search runs out of time. That the post is still on its replicas was not checked.
+**Cause.** Nothing was lost: in the traces, the holders of the post's lane list it. A rival lane had marked it, as one with many tombstones marks all that it lacks.
+Asked for the proof, four of the rival's holders had none. But a mark without a proof ended only with five pages, which beside two forgers are all that there are.
+In 3023 the last standby was slow. In 3031 it had answered, but the read ended before it was late, and standbys counted only from then on.
 
-**Tried.** Asking and counting the standbys as soon as every replica has had its say. 3031 then passed, and the other two did not, so it was left out.
+**Wrong guess.** We had blamed new children's standbys for having no copy. A standby holds a stretch of the ring, so it has a child as soon as the replicas do.
 
-**Why the rule stays.** Without it three liars give wrong answers with no flag.
+**Fix.** Four sure pages without the tombstone end a mark, since one of them is honest. Standbys count once every replica has had its say. They are asked as soon as two replicas have failed or are known to lie, which spares a wait at each level.
 
-**Not tried.** Giving a new child's standbys their copies with the replicas'. That is also the cause of [two stalls' flags](bug-new-standbys-flag-two-stalls.md).
+**Cost.** Four liars of a marking shard can keep quiet about a tombstone with no flag. Four could already show a deleted post.
 
-**Test.** `TestKnownBugTwoLiarsLeaveALongListsFlaggedPagesLacking`.
+**Tests.** `TestTwoLiarsLeaveNoPageOfALongListLacking`, and the last transcripts in `standbys.txt` and `patience.txt`.

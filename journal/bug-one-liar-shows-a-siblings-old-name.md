@@ -10,6 +10,6 @@
 
 **Cost.** A round of proofs when such a page lacks a result's newest version.
 
-**What is left,** by reading. Like any such page, it says nothing of ranges that its shard has handed over. So a child's liar may show an old name until the parent has drained the new one into the child.
+**What is left,** by reading. Like any such page, it says nothing of ranges that its shard has handed over. So a child's liar may show an old name until the parent has drained the new one into the child. That was [fixed later](bug-undrained-rename-shows-old-name.md).
 
 **Test.** `TestAHolderOfOneChildShowsNoOldNameOfAnother`.

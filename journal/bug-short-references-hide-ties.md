@@ -17,7 +17,7 @@ By reasoning, one replica or relay can do so alone with two posts that share a r
 
 **Cost.** Eight bytes for each tied reference. A hot page that ends among ties is up to twice as long, and if they do not fit one reply it has no proof. Relays of the release before send no such run, so their pages then have none either.
 
-**What is left.** Two versions of one profile that share a reference could still move the end of a page of people. No test shows that.
+**What is left.** Two versions of one profile that share a reference could still move the end of a page of people. That was [mended later](bug-profile-twins.md) for replicas.
 
 **Test.** `TestThreeHoldersAndARelayCannotHideAPostAmongItsTies`, `TestThreeHoldersAndARelayCannotHideAPersonBehindFartherOnes`, `TestATwinOfAListedPostHidesNoneOfItsTies`, and for the senders
 `TestASignedPageEndsWithAllTiesOfItsLastPost` and `TestAPageGivesTheWholeSumsOfReferencesThatTiesFollow`.

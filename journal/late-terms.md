@@ -31,7 +31,7 @@ A limit for each asker alone would not bound a gate's work. The gate now also [c
 **Left.**
 
 - Answers lack the post, unflagged, until it has been lent a slot. Flagging every word until the whole ring has finished would cost far more answers than it mends.
-- A post that was deleted before its term existed has no tombstone under that term. A hostile replica there which has kept the post can show it. Any wider matching has this price, since the text is gone.
+- A post that was deleted before its term existed has no tombstone under that term. A hostile replica there which has kept the post can show it. That was [fixed later](bug-deleted-post-under-late-term.md).
 - A hostile holder of an author's shard can take that author's loans and deliver nothing, and about a hundred subnets together can take a gate's pace.
 - Only stores of an earlier release look. If all seven holders of an author's shard leave first, or eight newcomers push them out, its posts stay as they were.
 

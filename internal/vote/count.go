@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// It takes Fewest votes for a candidate to be a result, and as many without it for it to be none.
+	// Fewest votes for a candidate make it a result, and as many without it make it none.
 	Fewest = ring.Confirming
 	// Most is the votes of a full ballot, which never do both.
 	Most = 6
