@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/async"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -297,4 +298,22 @@ func TestThreeReplicasShowNoDeletedPostUnderALateTerm(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A copied post shows only its signature, so the honest holders come to list it too.
+func TestKnownBugOneReplicaSpreadsADeletedPostUnderALateTerm(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		deleted := shard.Entry{Shard: shard.Word("obrien").Shard, Record: w.plantFirstRelease(0, 1)[0]}
+		w.forgetUpgrade()
+		wares := func(*agent, ring.Arc) []wire.Stocked { return []wire.Stocked{stocked(deleted)} }
+		w.corrupt(w.replicas(deleted.Shard)[:1], peddle(wares))
+		w.start()
+		time.Sleep(time.Minute)
+		knownbug.Always(w.T, func() error {
+			if found, partial := w.search(w.reader, "obrien"); len(found) > 0 && !partial {
+				return fmt.Errorf("a whole answer has %v", found)
+			}
+			return nil
+		})
+	})
 }
