@@ -120,8 +120,8 @@ func (c *course) next(done step, r report, now time.Time) step {
 		c.ahead = []step{preparing, admitting}
 	case done == admitting:
 		c.plan(r)
-	case done == toAll && c.mustMeetAll() && !r.metAll:
-		c.retry() // a version from beyond a cut would still show under its terms
+	case done == toAll && c.subject.Kind == posting.Profile && !c.isDuty() && !r.metAll:
+		c.retry() // a version from beyond a cut would still show under its name
 	case done == toRecalls && !c.subject.ID.IsCutoff():
 		c.awaitPost()
 	case done == finishing:
@@ -133,11 +133,6 @@ func (c *course) next(done step, r report, now time.Time) step {
 	following := c.ahead[0]
 	c.ahead = c.ahead[1:]
 	return following
-}
-
-// mustMeetAll reports whether only the author's replicas can tell under which terms a version has yet to be displaced.
-func (c *course) mustMeetAll() bool {
-	return !c.isDuty() && (c.subject.Kind == posting.Profile || c.subject.Kind == posting.Tombstone && !c.knowsTerms())
 }
 
 // plan follows an admission.

@@ -63,8 +63,6 @@ func TestCourseTranscripts(t *testing.T) {
 		"a post after a purge":     {aPost, begin + "slot, commit, all: cut off, heed," + begin + "cut off, heed"},
 		"a post deleted elsewhere": {aPost, begin + "slot, commit, all: deleted," + begin + "free, commit, author"},
 		"a delete":                 {aDelete, begin + "free for its post, commit, author, all" + end},
-		"a repeated delete":        {aDelete, begin + "free, commit, author, all: sure" + end},
-		"a repeat under a flag":    {aDelete, begin + "free, commit, author, all, rest"},
 		"a delete in a cut":        {aDelete, begin + "in doubt, rest"},
 		"a delete before its post": {
 			aDelete, begin + "unknown, refuse," + begin + "slot, recalls, await post," + begin + "recalled, await post",

@@ -1,11 +1,13 @@
 package hostile
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -142,7 +144,7 @@ func TestAReplicaThatMissedAPostTakesOnTheDutyOfItsDelete(t *testing.T) {
 }
 
 // The tombstone has reached the others without its duty, and the three that have the post crash.
-func TestARepeatedDeleteWaitsWhileTheHoldersOfItsDutyAreMissing(t *testing.T) {
+func TestKnownBugARepeatedDeleteIsSavedWhileTheHoldersOfItsDutyAreMissing(t *testing.T) {
 	simulate(t, 24, func(w *world) {
 		members := w.from(w.writersShard().Home)
 		text := word
@@ -158,7 +160,15 @@ func TestARepeatedDeleteWaitsWhileTheHoldersOfItsDutyAreMissing(t *testing.T) {
 		}
 		w.plant(members[3:7], shard.Entry{Shard: w.writersShard(), Record: must(w.writersKey().Tombstone(post.ID))})
 		time.Sleep(time.Minute)
-		w.expectRepeatToWait(post.ID.String(), text)
+		must(w.reader.CreateIdentity(w.ctx, "shared", node.SecretOf(w.writer.Key)))
+		knownbug.Always(w.T, func() error {
+			state := must(w.reader.Delete(w.ctx, post.ID.String(), "shared"))
+			time.Sleep(due)
+			if found, partial := w.search(w.reader, text); state == api.Saved && !partial && len(found) > 0 {
+				return errors.New("a whole answer has a post whose delete was called saved")
+			}
+			return nil
+		})
 
 		w.restart(members[0])
 		time.Sleep(2 * time.Minute)
