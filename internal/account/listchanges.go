@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -105,6 +107,9 @@ func (a *Account) ChangeMuteList(ctx context.Context, id string, find api.Search
 	if err != nil {
 		return api.MuteListReceipt{}, err
 	}
+	if err := a.finishWithdrawal(ctx, listWriter{a, change, find}); err != nil {
+		return api.MuteListReceipt{}, err
+	}
 	noted := change.Public || a.noteWithdrawal(ctx, change) == nil
 	receipt, err := change.Make(ctx, listWriter{a, change, find})
 	if err == nil && !noted {
@@ -126,6 +131,24 @@ func (a *Account) noteWithdrawal(ctx context.Context, change *api.MuteListChange
 	return a.publisher.NoteWithdrawal(ctx, owner)
 }
 
+// finishWithdrawal comes before a publishing.
+func (a *Account) finishWithdrawal(ctx context.Context, w listWriter) error {
+	owner, _ := posting.ParseKey(w.change.Key) // this peer wrote it
+	if _, signs := a.keyring.byKey(owner); !signs || !w.change.Public || !a.publisher.Shared(owner) {
+		return nil
+	}
+	recalls, whole := a.reader.RecallsBy(ctx, owner)
+	if !whole {
+		return api.Errorf(api.ErrUnavailable, "too few replicas answer to tell whether the list was withdrawn; try again")
+	}
+	for _, recall := range recalls { // the latest comes first
+		if at := recall.ID.WithdrawnAt(); at > 0 {
+			return w.change.FinishWithdrawal(ctx, w, time.UnixMicro(at))
+		}
+	}
+	return nil
+}
+
 // noteDelisted keeps a change's unmutes out of the later ones, once all of its writes are saved or in the outbox.
 func (a *Account) noteDelisted(change *api.MuteListChange) {
 	owner, _ := posting.ParseKey(change.Key) // this peer wrote these keys
@@ -137,6 +160,25 @@ func (a *Account) noteDelisted(change *api.MuteListChange) {
 		book.setDelisted(owner, keys)
 		return nil
 	})
+}
+
+// cancelReplacedParts comes before a pending write is cancelled. If that is a part of a list, the deletes that wait for
+// it go too, or they would take keys that were to stay.
+func (a *Account) cancelReplacedParts(ctx context.Context, pendingID string) error {
+	writes, err := a.publisher.Pending()
+	writes = slices.DeleteFunc(writes, func(w api.PendingWrite) bool {
+		return !w.Cancellable || !api.IsMuteListPart(w.Text, w.Labels)
+	})
+	at := slices.IndexFunc(writes, func(w api.PendingWrite) bool { return w.ID == pendingID && w.Kind == api.PostWrite })
+	if at < 0 {
+		return err
+	}
+	for _, w := range writes {
+		if w.Kind == api.DeleteWrite && w.Key == writes[at].Key && !w.Since.Before(writes[at].Since) && err == nil {
+			_, err = a.cancel(ctx, w.ID)
+		}
+	}
+	return err
 }
 
 // reviveUnmutes comes before a pending write is cancelled. If that may delete a part, the list keeps keys that were
