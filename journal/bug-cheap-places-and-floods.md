@@ -25,6 +25,23 @@ A fix would not keep disks from filling either. One slot buys a post of 1,613 by
 
 Expected to fail: `TestKnownBugOneTombstoneIsStoredInAnyNumberOfShards`.
 
+## A profile under any names: a fix failed
+
+One slot stored a profile in the shards of names that it lacks, since a rename must reach the old ones.
+
+**Built and not kept** (50eaf8e4). A replica took it there only over a version that it held. Then a rename that came before the old version left nothing behind, and the old name was found with no flag.
+`TestARenameThatOvertakesItsOldVersionKeepsThatOut` shows that run, in which the replica sees just what an attacker would show it.
+Expected to fail: `TestKnownBugOneSlotPutsAProfileUnderAnyNames`.
+
+## A post in any children: a fix failed
+
+One slot stored a post in children of its word to which no hand-over leads.
+
+**Built and not kept** (afbd968e). A child's replica walked the hand-overs from the home, asking a quorum of each parent. That stopped it, and 67 other tests of hand-overs passed.
+But a writer also follows one that a single slow replica has, which the walk missed, so an honest post was answered `pending`.
+To wait for all five was not tried. Each silent replica on the way would then hold up writes and deletes, and a stranger's write would cost a survey.
+Expected to fail: `TestKnownBugOneSlotPutsAPostInAnyChildren`.
+
 ## Many sockets of one host: fixed for reads
 
 **How it showed.** Under 83 requests a second from 60 sockets of one address, a replica served 1 or 2 of another reader's 20.

@@ -45,6 +45,11 @@ That made both expected failures pass, this one and that of the replica which is
 
 Expected to fail: `TestKnownBugOneReplicaSpreadsPostsThatWereNeverAdmitted`.
 
+## Admissions that are renewed and delivered at once: a fix failed
+
+A client can renew its admissions for free, and deliver many periods' posts together. Each has had a slot.
+**Built and not kept** (e03e40a8): no free renewal in a later period. A slow honest post then took a second slot, and its author was refused while under the rate (`TestAPostThatOutlastsItsAdmissionTakesNoSecondSlot`).
+
 ## Three members of a gate: no fix within the design
 
 An author must be able to publish with two of the five down, so three signatures admit a post, and three hostile members can make them. Counting only the first five

@@ -46,10 +46,14 @@ Expected to fail: `TestKnownBugARequestFromAFastClockRunsAgainAfterAQuickRestart
 A stopped peer's key opens a request that was recorded earlier, and lets its thief pose as any third peer to its owner, because pair keys come from the two long-term keys alone.
 
 A server that has sent nothing yet must be able to open a request with its long-term key alone, and so can a thief. Forward secrecy therefore needs a handshake before each first contact, such as Noise's XK, which also ends the posing.
-That is a fix, and it was not built. Over half of a storm's requests are first contacts, so a search would take four round trips in place of two. And the posing would go on for as long as the present packets are accepted,
+That would be a fix. Over half of a storm's requests are first contacts, so a search would take four round trips in place of two. And the posing would go on for as long as the present packets are accepted,
 so it would be a new wire version, to which all peers must move at once. A signature on each request would stop only the posing, and has the same need.
 
 **Built and not kept:** a signature inside every sealed packet, which names its receiver (Davis, "Defective Sign & Encrypt", 2001). It stopped the posing, and left the recordings open.
 Its 64 bytes a packet broke eight of the transport's other tests. Heartbeats passed their budget, a flooded peer served 12 of 16 honest calls, and repair got 9 of 16. It also needs wire version 4.
+
+**Built and not kept** (558cc2c4): a first handshake. A caller fetched a key that lasts for the server's run, and boxed its calls under that, inside the pair keys. The stolen key no longer opened the recording.
+But 34 of the transport's other tests failed. Many only count the second round trip, but a heartbeat grew to 178 bytes and passed its budget, and a peer's own writes got 4% of theirs.
+Letters stayed open to a thief, since their sender never hears from the reader, and earlier releases could not be called. So the handshake belongs in the packets of a new wire version, which was not built.
 
 Expected to fail: `TestKnownBugAStolenKeyOpensRecordedTraffic` and `TestKnownBugAStolenKeyPosesAsAnyoneToItsOwner`.

@@ -41,6 +41,8 @@ honest replicas ignore writers on purpose. Only rounds that run out of time coun
 On seed 2 the first and last rows were 421 / 1,322 and 401 / 991 ms, with 4 and 1 `partial`. The wait adds about 6 s to the time until a ban.
 Two later builds of the last row had 71 and 52 `partial` on seed 1, so a small cost under overload may remain.
 
+**Going on after one missed ping** (eaeb83ab). That convicts a replica that misses one in each trial. But `TestTrials` failed: a juror hears the same from an honest peer that is swamped, which must be acquitted. It was not run in a network.
+
 **Acquitting at the first answer.** Four replicas that took turns of 3 s were not convicted, and held a post for 74 s.
 
 ## Excuses
