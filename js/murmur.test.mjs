@@ -187,6 +187,25 @@ test("nothing is signed but what was asked for", async (t) => {
   assert.equal(signing.mock.callCount(), 0);
 });
 
+test("known bug: a gateway that drops a post cannot be told from one that has saved it", async () => {
+  /** @type {RequestInit | undefined} */
+  let kept;
+  lying(async (path, init) => {
+    if (path.endsWith("/prepare")) return honestFetch(path, init);
+    const { messages, signatures } = JSON.parse(String((kept ??= init)?.body));
+    const results = [{ signed: messages[0], signature: signatures[0] }];
+    return Response.json({ state: "saved", results, partial: false, next: null });
+  });
+  const { id } = await ann.publish({ text: "dropped" });
+  const lookBack = async () => [await ann.receipt(id), await ann.post(id)];
+  const fromLiar = await lookBack();
+  lying(honestFetch);
+  assert.deepEqual((await ann.post(id)).results, []);
+  await honestFetch(`${url}/v1/writes`, { method: "POST", body: kept?.body });
+  await saved(ann.receipt(id));
+  assert.deepEqual(await lookBack(), fromLiar);
+});
+
 test("no permit is signed for another week", async (t) => {
   const newcomer = await connect(url, { keys: await newKeys() });
   const signing = t.mock.method(crypto.subtle, "sign");
