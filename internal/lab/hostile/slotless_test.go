@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -84,5 +85,26 @@ func TestKnownBugOneSlotPutsAPostInAnyChildren(t *testing.T) {
 			span := shard.Range{Start: order >> (64 - depth) << (64 - depth), Depth: depth}
 			return wordShard().Child(shard.Handover{Range: span}, order)
 		})
+	})
+}
+
+// So a replica must keep a profile under a name that it lacks, though it holds no other version.
+func TestARenameThatOvertakesItsOldVersionKeepsThatOut(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		a := w.startCheat(0)
+		old, renamed := must(a.signer.Profile(1, "heron", "", "")), must(a.signer.Profile(2, "tern", "", ""))
+		for i, version := range []*posting.Record{renamed, old} {
+			slot := posting.Slot{Period: a.period(), Number: uint32(i)}
+			admission := a.claim(w.ctx, version, wire.Admission{Slot: slot}, a.gateReplicas(w.ctx))
+			for _, term := range shard.TermsOf(old)[1:] { // its names
+				if !a.write(w.ctx, term.Shard, version, admission) {
+					w.Fatalf("version %d was not taken", version.Version)
+				}
+			}
+		}
+		time.Sleep(due)
+		if answer := must(w.reader.People(w.ctx, api.Request{Query: "heron"})); len(answer.Results) > 0 {
+			w.Errorf("the old name is found, with partial %v", answer.Partial)
+		}
 	})
 }
