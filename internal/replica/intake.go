@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -117,4 +118,30 @@ func (k *handoverKeeper) keepRecords(s shard.Shard, records [][]byte) error {
 		entries = append(entries, entry)
 	}
 	return k.r.keep(entries, false)
+}
+
+// leadsTo reports whether hand-overs lead from its home to a shard, by the word of any holder.
+func (k *handoverKeeper) leadsTo(ctx context.Context, child shard.Shard, id posting.ID) bool {
+	home := shard.Shard{Home: child.Home}
+	link := [2]shard.Shard{child, child}
+	if _, known := k.links.Get(link); known || child == home {
+		return true
+	}
+	reached := []shard.Shard{home}
+	for i := 0; i < len(reached) && i < shard.LongestChain; i++ {
+		parent := reached[i]
+		order := parent.OrderOf(id)
+		enough := func(pages []wire.Page) bool { return len(pages) >= ring.Quorum }
+		for _, page := range k.r.Survey(ctx, parent, order, order, controlClass, enough) {
+			for _, h := range page.Handovers {
+				if next := parent.Child(h, id.Order()); next == child {
+					k.links.Add(link, k.r.Clock.Elapsed())
+					return true
+				} else if next.Holds(id) && !slices.Contains(reached, next) {
+					reached = append(reached, next)
+				}
+			}
+		}
+	}
+	return false
 }
