@@ -57,6 +57,7 @@ const (
 type Trial struct {
 	Verdict                   Verdict
 	ignored, answered, evaded int
+	missedPing                bool
 }
 
 // RestsOnExcuses reports whether the verdict holds only if the replica was able to serve.
@@ -72,6 +73,8 @@ func (t *Trial) Hear(h Hearing) {
 		if t.answered++; t.answered == toAcquit {
 			t.Verdict = Acquitted
 		}
+	case !h.Present && !t.missedPing:
+		t.missedPing = true
 	case !h.Present || h.Took >= 2*HearingTime:
 		// A peer that is paused, cut off or swamped misses pings too, and a juror that was paused has not been listening.
 		t.Verdict = Acquitted
