@@ -315,11 +315,13 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-crossing-publishing-relists-keys](bug-crossing-publishing-relists-keys.md)
 - [bug-cut-ends-a-wait-with-last-copies](bug-cut-ends-a-wait-with-last-copies.md)
 - [bug-cutoff-overtakes-spared-post](bug-cutoff-overtakes-spared-post.md)
+- [bug-cutoffs-have-no-bound](bug-cutoffs-have-no-bound.md)
 - [bug-day-away-restores-unflagged](bug-day-away-restores-unflagged.md)
 - [bug-dead-streams-lock-out-caller](bug-dead-streams-lock-out-caller.md)
 - [bug-delete-misses-redated-post](bug-delete-misses-redated-post.md)
 - [bug-delete-misses-rival-lane](bug-delete-misses-rival-lane.md)
 - [bug-delete-of-first-id-waits-for-its-date](bug-delete-of-first-id-waits-for-its-date.md)
+- [bug-deleted-post-under-late-term](bug-deleted-post-under-late-term.md)
 - [bug-deletes-grow-store-past-max-disk](bug-deletes-grow-store-past-max-disk.md)
 - [bug-departures-cost-a-majority](bug-departures-cost-a-majority.md)
 - [bug-dispute-unflagged-while-copied](bug-dispute-unflagged-while-copied.md)
@@ -354,10 +356,13 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-gateway-walls-in-its-founder](bug-gateway-walls-in-its-founder.md)
 - [bug-guarded-post-answered-after-ten-seconds](bug-guarded-post-answered-after-ten-seconds.md)
 - [bug-guarded-post-hangs-in-a-stall](bug-guarded-post-hangs-in-a-stall.md)
+- [bug-half-resign-and-flags-stay](bug-half-resign-and-flags-stay.md)
 - [bug-hashtag-span-finds-nothing](bug-hashtag-span-finds-nothing.md)
 - [bug-heavy-loss-passes-for-a-thin-link](bug-heavy-loss-passes-for-a-thin-link.md)
 - [bug-held-edit-undoes-later-one](bug-held-edit-undoes-later-one.md)
+- [bug-held-part-relists-withdrawn-keys](bug-held-part-relists-withdrawn-keys.md)
 - [bug-hex-name-exports-nothing](bug-hex-name-exports-nothing.md)
+- [bug-hostile-gateway-drops-writes](bug-hostile-gateway-drops-writes.md)
 - [bug-idle-connections-hang-gateway](bug-idle-connections-hang-gateway.md)
 - [bug-import-advice-publishes-private-instagram](bug-import-advice-publishes-private-instagram.md)
 - [bug-import-doubles-edited-meta-posts](bug-import-doubles-edited-meta-posts.md)
@@ -369,6 +374,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-import-publishes-row-marked-private](bug-import-publishes-row-marked-private.md)
 - [bug-invitation-after-a-time-refused](bug-invitation-after-a-time-refused.md)
 - [bug-invitation-fails-on-one-old-peer](bug-invitation-fails-on-one-old-peer.md)
+- [bug-invitations-never-expire](bug-invitations-never-expire.md)
 - [bug-ipv6-places-are-cheap](bug-ipv6-places-are-cheap.md)
 - [bug-joined-header-publishes-blank-row](bug-joined-header-publishes-blank-row.md)
 - [bug-key-purge-never-starts-on-a-slow-link](bug-key-purge-never-starts-on-a-slow-link.md)
@@ -379,6 +385,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-late-reply-takes-the-focus](bug-late-reply-takes-the-focus.md)
 - [bug-late-terms-leave-with-their-holders](bug-late-terms-leave-with-their-holders.md)
 - [bug-late-terms-unflagged](bug-late-terms-unflagged.md)
+- [bug-list-emptied-while-new-part-is-held](bug-list-emptied-while-new-part-is-held.md)
 - [bug-live-hot-misses-late-post](bug-live-hot-misses-late-post.md)
 - [bug-live-search-never-catches-up-on-a-thin-link](bug-live-search-never-catches-up-on-a-thin-link.md)
 - [bug-live-search-stalls-behind-nginx](bug-live-search-stalls-behind-nginx.md)
@@ -397,6 +404,8 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-mapped-port-outlives-its-router](bug-mapped-port-outlives-its-router.md)
 - [bug-max-disk-never-says-full](bug-max-disk-never-says-full.md)
 - [bug-module-drops-from-name](bug-module-drops-from-name.md)
+- [bug-module-drops-people-by-zero-width-space](bug-module-drops-people-by-zero-width-space.md)
+- [bug-module-drops-true-posts-of-usernames](bug-module-drops-true-posts-of-usernames.md)
 - [bug-module-signs-backdated-profile](bug-module-signs-backdated-profile.md)
 - [bug-module-takes-usernames-on-trust](bug-module-takes-usernames-on-trust.md)
 - [bug-most-voters-lost-stop-writes](bug-most-voters-lost-stop-writes.md)
@@ -424,6 +433,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-online-post-held-after-a-short-stall](bug-online-post-held-after-a-short-stall.md)
 - [bug-online-post-held-for-an-old-purge](bug-online-post-held-for-an-old-purge.md)
 - [bug-overtaken-edit-is-lost](bug-overtaken-edit-is-lost.md)
+- [bug-page-back-shows-old-list](bug-page-back-shows-old-list.md)
 - [bug-page-keeps-stale-lists](bug-page-keeps-stale-lists.md)
 - [bug-page-key-purge-spares-last-post](bug-page-key-purge-spares-last-post.md)
 - [bug-page-misreports-sends](bug-page-misreports-sends.md)
@@ -435,11 +445,14 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-page-try-again-drops-first-page](bug-page-try-again-drops-first-page.md)
 - [bug-pending-change-empties-list](bug-pending-change-empties-list.md)
 - [bug-pending-rename-hides-person](bug-pending-rename-hides-person.md)
+- [bug-pending-withdrawal-crosses-later-publishing](bug-pending-withdrawal-crosses-later-publishing.md)
 - [bug-people-paging-sticks-on-long-bios](bug-people-paging-sticks-on-long-bios.md)
 - [bug-person-edited-between-pages](bug-person-edited-between-pages.md)
 - [bug-port-stays-unmapped-after-an-outage](bug-port-stays-unmapped-after-an-outage.md)
+- [bug-post-on-absent-replica-outlives-purge](bug-post-on-absent-replica-outlives-purge.md)
 - [bug-private-mute-published-while-waiting](bug-private-mute-published-while-waiting.md)
 - [bug-profile-edit-never-saved-on-a-slow-link](bug-profile-edit-never-saved-on-a-slow-link.md)
+- [bug-profile-twins](bug-profile-twins.md)
 - [bug-profiles-in-card-shard-stop-author](bug-profiles-in-card-shard-stop-author.md)
 - [bug-proxy-merges-gateway-callers](bug-proxy-merges-gateway-callers.md)
 - [bug-purge-misses-unrestored-post](bug-purge-misses-unrestored-post.md)
@@ -495,6 +508,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-small-mtu-hides-words](bug-small-mtu-hides-words.md)
 - [bug-snapshot-as-fifth-vote](bug-snapshot-as-fifth-vote.md)
 - [bug-snapshot-resumes-cancelled-purge](bug-snapshot-resumes-cancelled-purge.md)
+- [bug-spaced-deaths-stop-a-range](bug-spaced-deaths-stop-a-range.md)
 - [bug-stale-roll-call-hides-post](bug-stale-roll-call-hides-post.md)
 - [bug-stale-votes](bug-stale-votes.md)
 - [bug-starved-stream-is-silent](bug-starved-stream-is-silent.md)
@@ -504,6 +518,8 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-swamped-member-calls-itself-unreachable](bug-swamped-member-calls-itself-unreachable.md)
 - [bug-thin-link-measured-wrongly](bug-thin-link-measured-wrongly.md)
 - [bug-thin-member-floods-and-keeps-its-posts](bug-thin-member-floods-and-keeps-its-posts.md)
+- [bug-three-crossing-edits-lose-one](bug-three-crossing-edits-lose-one.md)
+- [bug-three-holders-hold-back-news](bug-three-holders-hold-back-news.md)
 - [bug-three-liars-feign-a-fold-or-outline](bug-three-liars-feign-a-fold-or-outline.md)
 - [bug-three-liars-give-a-whole-answer](bug-three-liars-give-a-whole-answer.md)
 - [bug-three-peers-on-one-machine](bug-three-peers-on-one-machine.md)
@@ -517,9 +533,11 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-two-ups-share-a-token](bug-two-ups-share-a-token.md)
 - [bug-undone-edit-is-held](bug-undone-edit-is-held.md)
 - [bug-undone-edit-is-published](bug-undone-edit-is-published.md)
+- [bug-undrained-rename-shows-old-name](bug-undrained-rename-shows-old-name.md)
 - [bug-unknown-delete-pending-after-a-stall](bug-unknown-delete-pending-after-a-stall.md)
 - [bug-unmute-undone-by-followed-list](bug-unmute-undone-by-followed-list.md)
 - [bug-upgraded-purge-takes-later-posts](bug-upgraded-purge-takes-later-posts.md)
+- [bug-upkeep-calls-starve-upkeep-answers](bug-upkeep-calls-starve-upkeep-answers.md)
 - [bug-upnp-gives-up-on-lawful-routers](bug-upnp-gives-up-on-lawful-routers.md)
 - [bug-upnp-renews-old-lan-address](bug-upnp-renews-old-lan-address.md)
 - [bug-withdrawal-misses-pending-parts](bug-withdrawal-misses-pending-parts.md)
