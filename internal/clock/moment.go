@@ -29,7 +29,17 @@ func (c *Clock) Doubt() *Moment {
 	if c.Confirmed() {
 		return nil
 	}
-	return &Moment{Wall: c.wall().UnixMicro(), Run: c.start.UnixNano(), Passed: c.passed(), Floor: c.floor, Up: c.uptime()}
+	m := &Moment{Wall: c.wall().UnixMicro(), Run: c.start.UnixNano(), Passed: c.passed(), Floor: c.floor, Up: c.uptime()}
+	if start := c.confirmedStart.Load(); start != 0 {
+		m.Floor = max(m.Floor, start+time.Since(c.start).Microseconds()-slack)
+	}
+	return m
+}
+
+func (c *Clock) noteConfirmedStart() {
+	if c.Confirmed() {
+		c.confirmedStart.Store(c.Now().Add(-time.Since(c.start)).UnixMicro())
+	}
 }
 
 // Past returns a time of the network that has surely come. A confirmed clock may lag, but does not lead.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/standing"
 )
 
 func TestAMomentIsDatedThoughTheClockWasPutRightBeforeARestart(t *testing.T) {
@@ -76,6 +78,24 @@ func TestAStoppedVirtualMachineDatesNoOfflineWriteLate(t *testing.T) {
 		again.hear(0, 0)
 		if _, likeliest, _ := again.When(moment); likeliest.After(truth) {
 			t.Errorf("it is dated %v late", likeliest.Sub(truth))
+		}
+	})
+}
+
+func TestAMomentOfACutIsNoEarlierThanTheTimeThatWasConfirmedBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New(nil)
+		hear := func(stands standing.Level) {
+			for peer := range byte(3) {
+				c.Observe([32]byte{peer}, stands, time.Now(), 0, 0)
+			}
+		}
+		hear(standing.Whole)
+		time.Sleep(time.Minute)
+		hear(standing.CutOff)
+		time.Sleep(time.Minute)
+		if before := time.Since(time.UnixMicro(c.Doubt().Floor)); before < 0 || before > 2*tolerance {
+			t.Errorf("its floor is %v before it", before)
 		}
 	})
 }
