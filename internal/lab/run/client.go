@@ -185,6 +185,7 @@ func (c client) update(due time.Duration, author int, profile workload.Profile) 
 		entry.Version, entry.State = receipt.Version, string(receipt.State)
 		return err
 	})
+	c.updates.add(entry)
 	c.Progress.writes.Add(1)
 	c.rec.Add(entry)
 	return entry

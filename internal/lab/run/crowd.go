@@ -37,8 +37,6 @@ type crowd struct {
 	*cutter
 	// saved is the posts that were saved at once, in that order.
 	saved ledger[post]
-	// renames is every change of a profile, whatever became of it.
-	renames ledger[history.Update]
 	// flooding counts the flooder's posts that are not yet saved or refused, on each side.
 	flooding [plan.Sides]atomic.Int64
 }
@@ -109,7 +107,7 @@ func (c *crowd) delete(member client, rng *rand.Rand) {
 }
 
 func (c *crowd) rename(member client, rng *rand.Rand) {
-	c.renames.add(member.update(c.now(), c.renamer(rng), workload.Profile{Username: crowdWord(rng.IntN(renamers))}))
+	member.update(c.now(), c.renamer(rng), workload.Profile{Username: crowdWord(rng.IntN(renamers))})
 }
 
 // flood has one author post on every side, faster than the rate. A side that keeps
@@ -199,7 +197,7 @@ func (c *crowd) overtakenEdits(p *fleet.Peer) int {
 	}
 	excused := 0
 	for key, n := range held {
-		excused += min(n, check.MayBeOvertaken(c.renames.all(), p.Index, key))
+		excused += min(n, check.MayBeOvertaken(c.updates.all(), p.Index, key))
 	}
 	return excused
 }

@@ -101,7 +101,9 @@ type runner struct {
 	changes   ledger[plan.Change]
 	handovers handoverWatch
 	written   atomic.Int64 // posts, deletes and changes of profile, without repeats
-	slowest   slowWaits
+	// updates is every change of a profile, whatever became of it.
+	updates ledger[history.Update]
+	slowest slowWaits
 
 	timing    atomic.Bool
 	auditFrom atomic.Int64 // on the run's clock
