@@ -17,6 +17,8 @@ An app signs a new permit with its first write of each week, and the JavaScript 
 **Cost.** About 2,000 draws of a key for each app and week, computed at 55 ms. An app on a peer of an earlier release gets half of the rate at upgraded gates, and its other posts wait.
 The new module does not give a new key's permit to a gateway of an earlier release.
 
+**A bug in the fix,** which an independent test found: after a restart, a waiting write marked each slot that it was refused as taken, so a new permit found none in that period. They are now given back.
+
 **What is left.** That half, which is all at a rate of 1. A week comes round again after nineteen years.
 
-**Tests.** `TestALapsedPermitKeepsNoPostOutAndStrandsNone`, `TestAnAppThatWritesAgainRenewsItsPermitAndKeepsItsIDs`. Expected to fail: `TestKnownBugAPermitNeverEnds`.
+**Tests.** `TestALapsedPermitKeepsNoPostOutAndStrandsNone`, `TestAnAppThatWritesAgainRenewsItsPermitAndKeepsItsIDs`, `TestWritesThatWaitUnderALapsedPermitLeaveTheOtherSlotsFree`. Expected to fail: `TestKnownBugAPermitNeverEnds`.

@@ -362,8 +362,11 @@ export class Gateway {
     const prepared = await this.#send("/v1/writes/prepare", { key: this.key, ...write });
     const [signed, permit, ...others] = /** @type {string[]} */ (prepared.messages).map(bytesOf);
     const record = this.#read(signed, kind);
-    if (record.author !== this.key || !isAsAsked(record) || others.length > 0 || (permit && !this.#isPermit(permit))) {
+    if (record.author !== this.key || !isAsAsked(record) || others.length > 0) {
       throw forged("asked for a signature of something else, or this device's clock is over an hour off");
+    }
+    if (permit && !this.#isPermit(permit)) {
+      throw forged("asked for something other than this week's permit, and probably needs an upgrade");
     }
     /** @type {(message: Uint8Array<ArrayBuffer>) => Promise<string>} */
     const sign = async (message) => base64Of(new Uint8Array(await crypto.subtle.sign("Ed25519", secret, message)));

@@ -80,3 +80,16 @@ func TestAnAppThatWritesAgainRenewsItsPermitAndKeepsItsIDs(t *testing.T) {
 		}
 	})
 }
+
+func TestWritesThatWaitUnderALapsedPermitLeaveTheOtherSlotsFree(t *testing.T) {
+	afterAnOldPermitsBurst(t, func(t *testing.T, w *World) {
+		w.Kill(w.Peers[0])
+		w.Start(w.Peers[0])
+		time.Sleep(25 * time.Second)
+		Must(appOn(w.Peers[0]).Publish(w.Ctx, api.Draft{Text: "ferry"}))
+		time.Sleep(15 * time.Second)
+		if found := Must(w.Peers[2].Search(w.Ctx, api.Request{Query: "ferry"})).Results; len(found) != permitRate {
+			t.Errorf("with a new permit, %d posts are saved in the period", len(found))
+		}
+	})
+}
