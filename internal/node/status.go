@@ -126,7 +126,8 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 		fmt.Sprintf("Its neighbours found that this peer ignores writes or hides posts, so it stores nothing for another %v.",
 			banEnds.Sub(n.clock.Now()).Round(time.Second)),
 		"Check its disk and its connection. It can still search and publish, and joins again by itself.")
-	copying := role == api.CatchingUp && level != standing.CutOff && !health.DiskFull && !stalled && version == nil
+	full := health.DiskFull || n.cfg.Store.Full()
+	copying := role == api.CatchingUp && level != standing.CutOff && !full && !stalled && version == nil
 	report(copying && !banned, "catching_up", "The peer is copying its shards from its neighbours.",
 		"Wait. It can already search and publish.")
 	report(role == api.Storing && o.Thin(), "settling", "Peers that have left still count, so answers would be marked partial if another stopped now.",
@@ -142,7 +143,9 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 	report(role == api.Storing && o.Sizes().Members < 3, "too_few_peers",
 		"The network has fewer than three storing peers, so posts stay pending, and answers may be marked partial.",
 		"Start more peers with --join.")
-	report(health.DiskFull || n.cfg.Store.Full(), "disk_full", "The disk is full, so the peer takes no new posts or postings, and shows no profile that it has not seen before.", "Free some space, or raise --max-disk.")
+	report(full, "disk_full",
+		"The disk is full, so the peer takes no new posts or postings, and shows no profile that it has not seen before.",
+		"Free some space, or raise --max-disk.")
 	report(skew.Abs() > noticeableSkew, "clock_wrong", fmt.Sprintf("This device's clock is %s off the network's, which the peer uses instead.", skew.Abs().Round(time.Second)),
 		"Turn on automatic time.")
 	return problems

@@ -147,7 +147,7 @@ func (c *committer) takeTurn(b *batch, f func(Writer) error) error {
 			need = ForPostings
 		}
 		if fits := b.fits(need) || w.isUpkeep && b.fits(ForUpkeep); !fits {
-			c.shortage.refused[need].Store(b.totals.Bytes - before.Bytes)
+			c.shortage.note(need, b.totals.Bytes-before.Bytes)
 			err = ErrFull
 		}
 	}
@@ -159,7 +159,7 @@ func (c *committer) finish() {
 	b := c.open
 	if b.err == nil && b.changed {
 		if b.err = c.commit(b); errors.Is(b.err, ErrFull) {
-			c.shortage.refused[ForOwn].Store(1) // The reserve has been given up, and nothing fits until it is back.
+			c.shortage.note(ForOwn, 1) // The reserve has been given up, and nothing fits until it is back.
 		}
 	} else {
 		b.tx.Abort()

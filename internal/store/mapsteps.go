@@ -13,12 +13,17 @@ const (
 	freeShare = 8
 )
 
-// firstMapBytes leaves the file room to grow, because bbolt blocks new reads while it waits to move its map.
-func firstMapBytes() int {
-	if runtime.GOOS == "windows" {
-		return 0
+// mapSizes are those to try in turn, since a process's addresses may be limited. They leave the file room to grow,
+// because bbolt blocks new reads while it waits to move its map.
+func mapSizes(fileBytes int64) []int {
+	switch {
+	case runtime.GOOS == "windows":
+		return []int{0}
+	case bits.UintSize == 32:
+		return []int{math.MaxInt32 / 16}
 	}
-	return min(largestMapStep, math.MaxInt/16) // 32-bit systems have few addresses to spare
+	const room = 32 << 30 // It takes neither memory nor disk.
+	return []int{int(fileBytes + room), largestMapStep}
 }
 
 // limitInMapSteps keeps a file on Windows within maxBytes, or at the size that it has if that is more.

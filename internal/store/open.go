@@ -85,7 +85,7 @@ func (f *file) open(path string) error {
 	}
 	// A restore may have widened the modes. Some file systems have none, and the log may not exist.
 	_, _ = os.Chmod(path, fileMode), os.Chmod(f.log.path, fileMode)
-	if err := f.attach(path, false); err != nil {
+	if err := f.attachWithRoom(path); err != nil {
 		return err
 	}
 	opened, err := f.raw.Stat()
@@ -105,11 +105,24 @@ func (f *file) open(path string) error {
 	return nil
 }
 
-func (f *file) attach(path string, readOnly bool) (err error) {
+func (f *file) attachWithRoom(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	for _, mapBytes := range mapSizes(info.Size()) {
+		if err = f.attach(path, false, mapBytes); !errors.Is(err, syscall.ENOMEM) {
+			break
+		}
+	}
+	return err
+}
+
+func (f *file) attach(path string, readOnly bool, mapBytes int) (err error) {
 	f.db, err = bolt.Open(path, fileMode, &bolt.Options{
 		Timeout:         lingeringLockWait,
 		ReadOnly:        readOnly,
-		InitialMmapSize: firstMapBytes(),
+		InitialMmapSize: mapBytes,
 		OpenFile: func(name string, flag int, mode os.FileMode) (*os.File, error) {
 			var err error
 			if f.raw, err = os.OpenFile(name, flag&^os.O_CREATE, mode); err == nil {
@@ -212,7 +225,7 @@ func (f *file) inspect(path string) error {
 	if info.Size() < minFileBytes {
 		return damaged("truncated to %d bytes", info.Size())
 	}
-	if err := f.Guard(func() error { return f.attach(path, true) }); err != nil {
+	if err := f.Guard(func() error { return f.attach(path, true, 0) }); err != nil {
 		var system syscall.Errno
 		if errors.Is(err, bolterrors.ErrTimeout) || errors.As(err, &system) {
 			return err

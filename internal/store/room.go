@@ -48,7 +48,7 @@ const lookPatience = 100 * time.Millisecond
 
 // shortage is what a store knows of its want of room.
 type shortage struct {
-	// refused is the growth of the last update of each need that found no room, or 0.
+	// refused is the growth of the largest update of each need that found no room, or 0.
 	refused [needCount]atomic.Int64
 	// looking is the look for room that is under way, or nil.
 	looking atomic.Pointer[look]
@@ -57,6 +57,11 @@ type shortage struct {
 type look struct {
 	began time.Time
 	done  chan struct{}
+}
+
+// note is called by the holder of the turn.
+func (s *shortage) note(need Need, growth int64) {
+	s.refused[need].Store(max(growth, s.refused[need].Load()))
 }
 
 func (s *shortage) lasts() bool {

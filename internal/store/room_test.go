@@ -33,6 +33,31 @@ func TestSmallerValuesMakeRoom(t *testing.T) {
 	}
 }
 
+func TestASmallRefusalDoesNotHideALargerOne(t *testing.T) {
+	s := openFile(t, tempPath(t), Options{MaxBytes: 512 << 10})
+	putMany := func(from, to int) error {
+		return s.Update(func(w Writer) (err error) {
+			for i := from; i < to; i++ {
+				err = errors.Join(err, w.Put(Postings, []byte{byte(i)}, make([]byte, 10_000)))
+			}
+			return err
+		})
+	}
+	must(t, putMany(0, 20))
+	wantError(t, putMany(20, 50), ErrFull)
+	wantError(t, putMany(20, 35), ErrFull)
+	must(t, s.Update(func(w Writer) (err error) {
+		for i := range 20 {
+			err = errors.Join(err, w.Delete(Postings, []byte{byte(i)}))
+		}
+		return err
+	}))
+	if !s.Full() {
+		t.Error("the store is not called full")
+	}
+	wantError(t, putMany(20, 50), ErrFull)
+}
+
 // failLogSyncs opens a store whose small commits find no room at the log's sync.
 func failLogSyncs(t *testing.T, path string) (s Store, f *file) {
 	s = openFile(t, path, Options{})
