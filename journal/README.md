@@ -385,6 +385,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-late-reply-takes-the-focus](bug-late-reply-takes-the-focus.md)
 - [bug-late-terms-leave-with-their-holders](bug-late-terms-leave-with-their-holders.md)
 - [bug-late-terms-unflagged](bug-late-terms-unflagged.md)
+- [bug-latest-edit-held-after-restart](bug-latest-edit-held-after-restart.md)
 - [bug-list-emptied-while-new-part-is-held](bug-list-emptied-while-new-part-is-held.md)
 - [bug-live-hot-misses-late-post](bug-live-hot-misses-late-post.md)
 - [bug-live-search-never-catches-up-on-a-thin-link](bug-live-search-never-catches-up-on-a-thin-link.md)
@@ -468,6 +469,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-relay-fills-page](bug-relay-fills-page.md)
 - [bug-relayed-stream-misses-older-deletes](bug-relayed-stream-misses-older-deletes.md)
 - [bug-relayed-stream-stuck-on-thin-link](bug-relayed-stream-stuck-on-thin-link.md)
+- [bug-remap-stalls-reads](bug-remap-stalls-reads.md)
 - [bug-renamed-default-loses-mutes](bug-renamed-default-loses-mutes.md)
 - [bug-repair-skips-folded-range](bug-repair-skips-folded-range.md)
 - [bug-repaired-post-misses-its-recall](bug-repaired-post-misses-its-recall.md)
@@ -506,6 +508,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-slow-disk-answers-posts-late](bug-slow-disk-answers-posts-late.md)
 - [bug-slow-link-cannot-withdraw-or-leave](bug-slow-link-cannot-withdraw-or-leave.md)
 - [bug-small-mtu-hides-words](bug-small-mtu-hides-words.md)
+- [bug-small-refusal-hides-a-full-disk](bug-small-refusal-hides-a-full-disk.md)
 - [bug-snapshot-as-fifth-vote](bug-snapshot-as-fifth-vote.md)
 - [bug-snapshot-resumes-cancelled-purge](bug-snapshot-resumes-cancelled-purge.md)
 - [bug-spaced-deaths-stop-a-range](bug-spaced-deaths-stop-a-range.md)
