@@ -133,6 +133,19 @@ func (s *State) retiring(now Time) bool {
 	return false
 }
 
+// isUrged reports whether most of a census have a word. Those that cannot have been given this peer's own do not count.
+func (s *State) isUrged(c *Census, now Time) bool {
+	var told ring.Arc
+	waits := func(st seat) bool { return st.forGood && !st.retired() }
+	if i := slices.IndexFunc(s.seats, waits); i >= 0 && !s.seats[i].listed {
+		told = s.around(s.seats[i].Pos, memoryRanks)
+	}
+	with := c.others(func(v *voter) bool { return v.Retiring })
+	without := c.others(func(v *voter) bool { return v.heard && !v.Retiring && told.Contains(v.Pos) })
+	own := btoi(s.retiring(now))
+	return with > 0 && with+own > without+1-own
+}
+
 // MayRetire reports whether it is worth asking all voters for their Word.
 // alone says that none answered the last census. One that is cut off need not be urged, since
 // the others may have retired the same members over a minute ago.
@@ -168,7 +181,7 @@ func (s *State) Retire(words map[peerid.ID]Word, now Time) (retired []Member) {
 	if level == CutOff {
 		s.breaks++ // they may have gone on without this peer, and nobody is left to say so
 	}
-	if t.silent == 0 && !slices.ContainsFunc(t.words, func(w Word) bool { return !w.Borrowed }) {
+	if t.silent == 0 && !slices.ContainsFunc(t.words, func(w heardWord) bool { return !w.Borrowed }) {
 		s.Lapse() // nobody is left to lend, so the table becomes a baseline
 		s.enrol(now.Unix)
 	} else if behind && !s.Borrows() {
@@ -188,7 +201,7 @@ func (s *State) carriedWords(t *wordTally, words map[peerid.ID]Word, now Time) (
 	for i := range s.seats {
 		st := &s.seats[i]
 		_, heard := words[st.ID]
-		if !heard && st.ID != s.self.ID && !st.retired() && (st.forGood || !cutOff) && t.carries(st, 0) {
+		if !heard && st.ID != s.self.ID && !st.retired() && (st.forGood || !cutOff) && s.wordsCarry(t, st, 0) {
 			named, t.silent = append(named, st), t.silent-btoi(st.listed)
 		}
 	}
@@ -196,48 +209,56 @@ func (s *State) carriedWords(t *wordTally, words map[peerid.ID]Word, now Time) (
 		return nil // the named may have voted to drop this side, so that any of the silent could be going on
 	}
 	for _, st := range named {
-		if t.carries(st, t.silent) {
+		if s.wordsCarry(t, st, t.silent) {
 			retired = append(retired, st.Member)
 		}
 	}
 	return retired
 }
 
-// wordTally counts the words of the listed members, this peer among them.
+// wordTally has the words of the listed members, this peer among them.
 type wordTally struct {
-	words  []Word
-	named  map[peerid.ID]int
+	words  []heardWord
 	silent int
 }
 
-func (s *State) tallyWords(words map[peerid.ID]Word, now Time) wordTally {
-	t := wordTally{named: map[peerid.ID]int{}}
+// heardWord is the word of the member at a place.
+type heardWord struct {
+	Word
+	from ring.Position
+}
+
+func (s *State) tallyWords(words map[peerid.ID]Word, now Time) (t wordTally) {
 	for m := range s.Voters() {
 		if word, heard := words[m.ID]; heard {
 			s.active(s.find(m), now)
-			t.words = append(t.words, word)
+			t.words = append(t.words, heardWord{word, m.Pos})
 		} else {
 			t.silent++
 		}
 	}
-	t.words = append(t.words, s.Word(now))
-	for _, word := range t.words {
-		once := map[peerid.ID]bool{}
-		for _, id := range word.Gone {
-			t.named[id] += btoi(!once[id])
-			once[id] = true
-		}
-	}
+	t.words = append(t.words, heardWord{s.Word(now), s.self.Pos})
 	return t
 }
 
-// carries reports whether most say that a member is gone, if some more are taken to deny it.
-func (t *wordTally) carries(st *seat, against int) bool {
-	voters := against
+// wordsCarry reports whether most say that a member is gone, if some more are taken to deny it.
+// Once it is dropped, only those near enough to remember it can be told, so only they have a say.
+func (s *State) wordsCarry(t *wordTally, st *seat, against int) bool {
+	var electors ring.Arc
+	if !st.listed {
+		electors = s.around(st.Pos, memoryRanks)
+	}
+	lead := -against
 	for _, word := range t.words {
 		// One that joined after the member left cannot name it, and leaves it to this peer's operator.
 		abstains := !word.Arc.Contains(st.Pos) || word.Complete && st.forGood
-		voters += btoi(!abstains || slices.Contains(word.Gone, st.ID))
+		switch {
+		case !electors.Contains(word.from):
+		case slices.Contains(word.Gone, st.ID):
+			lead++
+		case !abstains:
+			lead--
+		}
 	}
-	return 2*t.named[st.ID] > voters
+	return lead > 0
 }
