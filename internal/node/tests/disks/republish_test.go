@@ -34,3 +34,36 @@ func TestALostPostIsPublishedAgainWhenAsked(t *testing.T) {
 		w.Expect("beacon", again)
 	})
 }
+
+func TestALostDeleteIsSentAgainWhenAsked(t *testing.T) {
+	for name, again := range map[string]func(*World, *Peer, string){
+		"by a delete": func(w *World, writer *Peer, id string) { Must(writer.Delete(w.Ctx, id, "")) },
+		"by a purge":  func(w *World, writer *Peer, _ string) { w.Purge(writer, api.Purge{All: true}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			InWorld(t, 5, 1000, func(_ *testing.T, w *World) {
+				writer := w.AddOutsider()
+				post := w.Save(writer, api.Draft{Text: "regret"})
+				time.Sleep(time.Minute)
+				var snapshots []*simdisk.Disk
+				for _, p := range w.Peers {
+					snapshots = append(snapshots, p.Disk.Snapshot())
+				}
+				Must(writer.Delete(w.Ctx, post.ID, ""))
+				time.Sleep(3 * time.Minute) // its next recheck is an hour away
+				for i, p := range w.Peers {
+					w.Kill(p)
+					p.Disk = snapshots[i]
+				}
+				for _, p := range w.Peers {
+					w.Start(p)
+				}
+				time.Sleep(time.Minute)
+				w.Expect("regret", post)
+				again(w, writer, post.ID)
+				time.Sleep(Due)
+				w.Expect("regret")
+			})
+		})
+	}
+}
