@@ -2,12 +2,14 @@ package replica
 
 import (
 	"context"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/async"
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -23,6 +25,7 @@ const retellEvery = time.Minute
 // lackFlags is what this peer has found lacking, and has told of.
 type lackFlags struct {
 	*Replica
+	tell func(home ring.Position, restoring bool, posts ...posting.ID) bool
 	// termsOf gives the terms that may lack an entry's record.
 	termsOf func(*shard.Entry) (terms []shard.Term, sure bool)
 	// lacking has the homes that lack each record that has been looked into.
@@ -34,7 +37,10 @@ type lackFlags struct {
 }
 
 func (r *Replica) newLackFlags(termsOf func(*shard.Entry) ([]shard.Term, bool)) *lackFlags {
-	return &lackFlags{r, termsOf, map[shard.Key][]ring.Position{}, map[ring.Position]time.Time{}, map[ring.Position]bool{}}
+	return &lackFlags{
+		Replica: r, tell: r.tellHome, termsOf: termsOf,
+		lacking: map[shard.Key][]ring.Position{}, told: map[ring.Position]time.Time{}, met: map[ring.Position]bool{},
+	}
 }
 
 // flagLateTerms is only for the posts that this store had at its upgrade, since a hostile fellow can supply others.
@@ -52,6 +58,7 @@ func (r *Replica) flagRefused() (set func(spans), end func()) {
 	var flagging sync.WaitGroup
 	flagging.Go(func() {
 		f := r.newLackFlags(r.termsOfUnfound)
+		f.tell, f.met = r.tellAndRemember, store.Peek(r.Store, toldHomesIn)
 		var refused spans
 		var keys []shard.Key
 		for ctx.Err() == nil {
@@ -78,6 +85,28 @@ func (r *Replica) flagRefused() (set func(spans), end func()) {
 		cancel()
 		flagging.Wait()
 	}
+}
+
+// tellAndRemember lets a later run end a flag, though that has nothing left to restore there.
+func (r *Replica) tellAndRemember(home ring.Position, restoring bool, posts ...posting.ID) bool {
+	key := binary.BigEndian.AppendUint64([]byte(metakey.ToldPrefix), uint64(home))
+	kept, _ := store.Get(r.Store, store.Meta, key)
+	if restoring && kept == nil { // on a full disk, the flag has to lapse instead
+		_ = r.Store.Update(func(w store.Writer) error { return w.Put(store.Meta, key, []byte{1}) })
+	}
+	heard := r.tellHome(home, restoring, posts...)
+	if heard && !restoring && kept != nil { // or else it is told again
+		_ = r.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, key) })
+	}
+	return heard
+}
+
+func toldHomesIn(tx store.Reader) map[ring.Position]bool {
+	homes := map[ring.Position]bool{}
+	for key := range store.Under(tx, store.Meta, []byte(metakey.ToldPrefix)) {
+		homes[ring.Position(binary.BigEndian.Uint64(key[len(metakey.ToldPrefix):]))] = true
+	}
+	return homes
 }
 
 func (r *Replica) keysIn(all spans) (keys []shard.Key) {
@@ -110,17 +139,17 @@ func (f *lackFlags) pass(ctx context.Context, left []shard.Key) bool {
 		_, id := shard.SplitKey(post[:])
 		for _, home := range f.homesThatLack(post) {
 			lacked[home], f.met[home] = append(lacked[home], id), true
-			if _, told := f.told[home]; !told && f.tellHome(home, true) { // the first pass may be long
+			if _, told := f.told[home]; !told && f.tell(home, true) { // the first pass may be long
 				f.told[home] = time.Time{}
 			}
 		}
 	}
 	for home, posts := range lacked {
-		if time.Since(f.told[home]) >= retellEvery && f.tellHome(home, true, posts...) {
+		if time.Since(f.told[home]) >= retellEvery && f.tell(home, true, posts...) {
 			f.told[home] = time.Now()
 		}
 	}
-	maps.DeleteFunc(f.met, func(home ring.Position, _ bool) bool { return lacked[home] == nil && f.tellHome(home, false) })
+	maps.DeleteFunc(f.met, func(home ring.Position, _ bool) bool { return lacked[home] == nil && f.tell(home, false) })
 	maps.DeleteFunc(f.told, func(home ring.Position, _ time.Time) bool { return !f.met[home] })
 	return len(left)+len(f.met) > 0
 }

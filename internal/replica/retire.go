@@ -33,13 +33,13 @@ func (s *sweeper) sweepUntilEmpty() {
 		if err := s.sweep(); err != nil {
 			s.Log.Warn("cannot drop the shards that this peer once stored", "error", err)
 		}
+		flag, endFlags := s.flagRefused()
 		if lost := s.refused.minus(restored...); len(lost) > 0 {
-			flag, endFlags := s.flagRefused()
 			flag(lost)
 			s.restore(s.ctx, lost)
-			endFlags()
 			restored = restored.plus(lost...)
 		}
+		endFlags() // also those of an earlier run
 	}
 }
 
