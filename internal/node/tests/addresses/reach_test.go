@@ -2,7 +2,6 @@ package addresses_test
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"net"
 	"net/netip"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
@@ -63,20 +63,21 @@ func TestStallsDuringTestsOfReachabilityLeaveThreePeersWriting(t *testing.T) {
 }
 
 func TestAMemberThatHasNoUploadForKnocksGoesOnStoring(t *testing.T) {
-	var victim atomic.Pointer[Peer]
+	var victim, flooder atomic.Pointer[Peer]
 	var tests atomic.Int64
 	InEmptyWorld(t, func(cfg *node.Config) {
 		cfg.UploadBitsPerSecond = 200_000
 		cfg.Intercept = func(ctx context.Context, code uint8, from peerid.Peer, _ any, next func() (any,
 			error)) (any, error) {
 			if p := victim.Load(); code == overlay.ReachMethod.Code && p != nil && from.Addr == p.Addr() && tests.Add(1) <= 5 {
-				defer useUpUpkeep(ctx, p)()
+				defer useUpUpkeep(ctx, p, flooder.Load())()
 			}
 			return next()
 		}
 	}, func(t *testing.T, w *World) {
 		w.Grow(6)
 		p := w.Peers[1]
+		flooder.Store(w.AddOutsider())
 		victim.Store(p)
 		for began := time.Now(); tests.Load() <= 5; time.Sleep(500 * time.Millisecond) {
 			if w.Shows(p, api.Client, "not_reachable") {
@@ -89,17 +90,19 @@ func TestAMemberThatHasNoUploadForKnocksGoesOnStoring(t *testing.T) {
 	})
 }
 
-// useUpUpkeep has a peer ping nobody, far faster than its budget allows.
-func useUpUpkeep(ctx context.Context, p *Peer) (stop func()) {
+// useUpUpkeep pings a peer far faster than its budget lets it answer.
+func useUpUpkeep(ctx context.Context, p, from *Peer) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var pinging sync.WaitGroup
-	endpoint := p.Client().Endpoint
-	nobody := peerid.Peer{ID: peerid.ID(ed25519.NewKeyFromSeed(make([]byte,
-		ed25519.SeedSize)).Public().(ed25519.PublicKey)), Addr: netip.AddrPortFrom(p.Addr().Addr(), 1)}
+	endpoint, to := from.Client().Endpoint, p.Contact()
 	for range 1000 {
-		pinging.Go(func() { _, _ = overlay.PingMethod.Call(ctx, endpoint, nobody, overlay.Empty{}) })
+		pinging.Go(func() {
+			for async.Sleep(ctx, time.Millisecond) {
+				_, _ = overlay.PingMethod.Call(ctx, endpoint, to, overlay.Empty{})
+			}
+		})
 	}
-	time.Sleep(time.Millisecond)
+	time.Sleep(300 * time.Millisecond)
 	return func() {
 		cancel()
 		pinging.Wait()
