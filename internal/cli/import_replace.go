@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -51,13 +50,17 @@ func (im *importer) noteWaiting(ctx context.Context) error {
 }
 
 // postsAt lists the author's posts of one minute. Records that share it share the listing, as they may be thousands.
-func (im *importer) postsAt(ctx context.Context, minute time.Time) ([]api.Post, error) {
-	list := sync.OnceValues(func() ([]api.Post, error) { return im.list(ctx, minute) })
-	if begun, ok, _ := im.listings.PeekOrAdd(minute.Unix(), list); ok {
-		list = begun
+func (im *importer) postsAt(ctx context.Context, minute time.Time) (posts []api.Post, err error) {
+	listed := make(chan struct{})
+	defer close(listed)
+	await := func() ([]api.Post, error) {
+		<-listed
+		return posts, err
 	}
-	posts, err := list()
-	if err != nil {
+	if begun, ok, _ := im.listings.PeekOrAdd(minute.Unix(), await); ok {
+		return begun()
+	}
+	if posts, err = im.list(ctx, minute); err != nil {
 		im.listings.Remove(minute.Unix())
 	}
 	return posts, err
