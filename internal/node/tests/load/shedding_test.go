@@ -40,6 +40,8 @@ func TestAPeerShedsTheSearchesThatItCannotAnswer(t *testing.T) {
 						refusals.Add(1)
 					case !answer.Partial && len(answer.Results) == 1:
 						wholes.Add(1)
+					case !answer.Partial:
+						t.Errorf("a whole answer has %d posts", len(answer.Results))
 					}
 				})
 			}
