@@ -116,19 +116,22 @@ test("a true post that was not asked for is left out", async () => {
 
 test("a username takes its bearer's signed profile", async () => {
   const cy = await connect(url, { keys: await newKeys() });
-  const [name, word] = [`Çy${cy.key?.slice(0, 20)}`, `tern${cy.key}`];
+  const [name, word] = [`Çyㅋ${cy.key?.slice(0, 20)}`, `tern${cy.key}`];
   await cy.setProfile({ username: name });
   const [his, hers] = [await saved(cy.publish({ text: word })), await saved(ann.publish({ text: word }))];
   while ((await bob.people(name)).results.length === 0) await new Promise((resolve) => setTimeout(resolve, 500));
   /** @param {string} query */
-  const found = async (query) => (await bob.search(`${word} ${query}`)).results.map(({ id }) => id);
+  const found = async (query, by = bob) => (await by.search(`${word} ${query}`)).results.map(({ id }) => id);
   /** @type {(people: (path: string) => Promise<Response>) => void} */
   const showingBoth = (people) =>
     lying((path, init) =>
       path.includes("/v1/people") ? people(path) : honestFetch(`${path.split("?")[0]}?q=${word}`, init),
     );
-  showingBoth(honestFetch);
+  let asked = 0;
+  const refusal = () => Response.json({ error: { code: "rate_limited", retry_after: 1 } }, { status: 429 });
+  showingBoth(async (path) => (asked++ === 0 ? refusal() : honestFetch(path)));
   assert.deepEqual([await found(`from:@c${name.slice(1)}`), await found(`-from:@${name}`)], [[his], [hers]]);
+  assert.equal(asked, 3); // the second search doubts what it knows, since that rejects a post
   const events = [];
   for await (const { event, post } of bob.follow(`${word} from:@${name}`)) {
     if (event === "current") break;
@@ -136,7 +139,7 @@ test("a username takes its bearer's signed profile", async () => {
   }
   assert.deepEqual(events, [his, "rejected"]);
   showingBoth(changing((answer) => Object.assign(answer, { results: [], partial: true })));
-  assert.deepEqual([await found(`from:@${name}`), await found(`-from:@${name}`)], [[], []]);
+  assert.deepEqual([await found(`from:@${name}`, cy), await found(`-from:@${name}`, cy)], [[], []]);
 });
 
 test("a profile never goes back", async () => {
@@ -185,6 +188,25 @@ test("nothing is signed but what was asked for", async (t) => {
   );
   await assert.rejects(ann.setProfile({ username: "ann" }), { code: "forged" });
   assert.equal(signing.mock.callCount(), 0);
+});
+
+test("known bug: a gateway that drops a post cannot be told from one that has saved it", async () => {
+  /** @type {RequestInit | undefined} */
+  let kept;
+  lying(async (path, init) => {
+    if (path.endsWith("/prepare")) return honestFetch(path, init);
+    const { messages, signatures } = JSON.parse(String((kept ??= init)?.body));
+    const results = [{ signed: messages[0], signature: signatures[0] }];
+    return Response.json({ state: "saved", results, partial: false, next: null });
+  });
+  const { id } = await ann.publish({ text: "dropped" });
+  const lookBack = async () => [await ann.receipt(id), await ann.post(id)];
+  const fromLiar = await lookBack();
+  lying(honestFetch);
+  assert.deepEqual((await ann.post(id)).results, []);
+  await honestFetch(`${url}/v1/writes`, { method: "POST", body: kept?.body });
+  await saved(ann.receipt(id));
+  assert.deepEqual(await lookBack(), fromLiar);
 });
 
 test("no permit is signed for another week", async (t) => {
