@@ -23,7 +23,7 @@ func unlessProfileHas(w *World, key string, isRight func(api.Profile) bool, devi
 	if len(shown) == 0 || isRight(shown[0]) || slices.ContainsFunc(devices, waits) {
 		return nil
 	}
-	return fmt.Errorf("nothing is held, and the profile has the name %q and the bio %q", shown[0].DisplayName, shown[0].Bio)
+	return fmt.Errorf("nothing is held, the name is %q and the bio %q", shown[0].DisplayName, shown[0].Bio)
 }
 
 func TestKnownBugAChangeBetweenTwoWrongClocksUndoesALaterOne(t *testing.T) {

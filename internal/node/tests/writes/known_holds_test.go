@@ -2,7 +2,6 @@ package writes_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
