@@ -396,6 +396,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-long-list-unhides-kept-keys](bug-long-list-unhides-kept-keys.md)
 - [bug-long-s-passes-for-as](bug-long-s-passes-for-as.md)
 - [bug-lookup-of-holders-deafens-a-read](bug-lookup-of-holders-deafens-a-read.md)
+- [bug-lost-delete-is-not-sent-again](bug-lost-delete-is-not-sent-again.md)
 - [bug-lost-post-flagged-for-a-day](bug-lost-post-flagged-for-a-day.md)
 - [bug-lost-post-is-not-published-again](bug-lost-post-is-not-published-again.md)
 - [bug-lost-reply-says-wrong-token](bug-lost-reply-says-wrong-token.md)
@@ -483,6 +484,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-restarted-edit-wipes-saved-edit](bug-restarted-edit-wipes-saved-edit.md)
 - [bug-restarted-holders-stop-in-a-cut](bug-restarted-holders-stop-in-a-cut.md)
 - [bug-restarted-peers-join-before-copying](bug-restarted-peers-join-before-copying.md)
+- [bug-restarted-restorers-leave-flags](bug-restarted-restorers-leave-flags.md)
 - [bug-restore-in-place-unnoticed](bug-restore-in-place-unnoticed.md)
 - [bug-restore-leaves-cards](bug-restore-leaves-cards.md)
 - [bug-restore-leaves-deletes](bug-restore-leaves-deletes.md)
@@ -495,6 +497,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-restoring-flag-has-holes](bug-restoring-flag-has-holes.md)
 - [bug-restoring-is-unflagged](bug-restoring-is-unflagged.md)
 - [bug-retire-loses-surviving-post](bug-retire-loses-surviving-post.md)
+- [bug-retire-never-carries-in-large-network](bug-retire-never-carries-in-large-network.md)
 - [bug-retired-majority-posts-vanish](bug-retired-majority-posts-vanish.md)
 - [bug-retired-pair-saved-with-newcomers](bug-retired-pair-saved-with-newcomers.md)
 - [bug-retired-voters-leave-no-set](bug-retired-voters-leave-no-set.md)
@@ -550,4 +553,5 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-writes-are-done-and-then-refused](bug-writes-are-done-and-then-refused.md)
 - [bug-young-twenty-cut-off](bug-young-twenty-cut-off.md)
 - [leads](leads.md)
+- [many-records-on-poor-links](many-records-on-poor-links.md)
 - [tests-put-back](tests-put-back.md)

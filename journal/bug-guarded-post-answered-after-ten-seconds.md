@@ -14,8 +14,6 @@
 
 **Failed attempt.** A 503 after 1.8 s, while the look went on and kept its result for the repeat. At a round trip of 1.5 s both replies came in time. But a delete that another device saved between them was missed, and the post went out.
 
-**Rejected.** A 503 when 2 s have passed. From a round trip of a second on no look would ever finish, and so no import.
-
 **Cost.** One more lookup for a guarded post that is not held back.
 
 **What is left.** On such a link the reply still waits for the one look.
