@@ -385,6 +385,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-late-reply-takes-the-focus](bug-late-reply-takes-the-focus.md)
 - [bug-late-terms-leave-with-their-holders](bug-late-terms-leave-with-their-holders.md)
 - [bug-late-terms-unflagged](bug-late-terms-unflagged.md)
+- [bug-latest-edit-held-after-restart](bug-latest-edit-held-after-restart.md)
 - [bug-list-emptied-while-new-part-is-held](bug-list-emptied-while-new-part-is-held.md)
 - [bug-live-hot-misses-late-post](bug-live-hot-misses-late-post.md)
 - [bug-live-search-never-catches-up-on-a-thin-link](bug-live-search-never-catches-up-on-a-thin-link.md)
@@ -395,6 +396,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-long-list-unhides-kept-keys](bug-long-list-unhides-kept-keys.md)
 - [bug-long-s-passes-for-as](bug-long-s-passes-for-as.md)
 - [bug-lookup-of-holders-deafens-a-read](bug-lookup-of-holders-deafens-a-read.md)
+- [bug-lost-delete-is-not-sent-again](bug-lost-delete-is-not-sent-again.md)
 - [bug-lost-post-flagged-for-a-day](bug-lost-post-flagged-for-a-day.md)
 - [bug-lost-post-is-not-published-again](bug-lost-post-is-not-published-again.md)
 - [bug-lost-reply-says-wrong-token](bug-lost-reply-says-wrong-token.md)
@@ -468,6 +470,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-relay-fills-page](bug-relay-fills-page.md)
 - [bug-relayed-stream-misses-older-deletes](bug-relayed-stream-misses-older-deletes.md)
 - [bug-relayed-stream-stuck-on-thin-link](bug-relayed-stream-stuck-on-thin-link.md)
+- [bug-remap-stalls-reads](bug-remap-stalls-reads.md)
 - [bug-renamed-default-loses-mutes](bug-renamed-default-loses-mutes.md)
 - [bug-repair-skips-folded-range](bug-repair-skips-folded-range.md)
 - [bug-repaired-post-misses-its-recall](bug-repaired-post-misses-its-recall.md)
@@ -481,6 +484,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-restarted-edit-wipes-saved-edit](bug-restarted-edit-wipes-saved-edit.md)
 - [bug-restarted-holders-stop-in-a-cut](bug-restarted-holders-stop-in-a-cut.md)
 - [bug-restarted-peers-join-before-copying](bug-restarted-peers-join-before-copying.md)
+- [bug-restarted-restorers-leave-flags](bug-restarted-restorers-leave-flags.md)
 - [bug-restore-in-place-unnoticed](bug-restore-in-place-unnoticed.md)
 - [bug-restore-leaves-cards](bug-restore-leaves-cards.md)
 - [bug-restore-leaves-deletes](bug-restore-leaves-deletes.md)
@@ -493,6 +497,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-restoring-flag-has-holes](bug-restoring-flag-has-holes.md)
 - [bug-restoring-is-unflagged](bug-restoring-is-unflagged.md)
 - [bug-retire-loses-surviving-post](bug-retire-loses-surviving-post.md)
+- [bug-retire-never-carries-in-large-network](bug-retire-never-carries-in-large-network.md)
 - [bug-retired-majority-posts-vanish](bug-retired-majority-posts-vanish.md)
 - [bug-retired-pair-saved-with-newcomers](bug-retired-pair-saved-with-newcomers.md)
 - [bug-retired-voters-leave-no-set](bug-retired-voters-leave-no-set.md)
@@ -506,6 +511,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-slow-disk-answers-posts-late](bug-slow-disk-answers-posts-late.md)
 - [bug-slow-link-cannot-withdraw-or-leave](bug-slow-link-cannot-withdraw-or-leave.md)
 - [bug-small-mtu-hides-words](bug-small-mtu-hides-words.md)
+- [bug-small-refusal-hides-a-full-disk](bug-small-refusal-hides-a-full-disk.md)
 - [bug-snapshot-as-fifth-vote](bug-snapshot-as-fifth-vote.md)
 - [bug-snapshot-resumes-cancelled-purge](bug-snapshot-resumes-cancelled-purge.md)
 - [bug-spaced-deaths-stop-a-range](bug-spaced-deaths-stop-a-range.md)
@@ -547,4 +553,5 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-writes-are-done-and-then-refused](bug-writes-are-done-and-then-refused.md)
 - [bug-young-twenty-cut-off](bug-young-twenty-cut-off.md)
 - [leads](leads.md)
+- [many-records-on-poor-links](many-records-on-poor-links.md)
 - [tests-put-back](tests-put-back.md)
