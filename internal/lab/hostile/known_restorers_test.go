@@ -77,3 +77,21 @@ func TestKnownBugThirteenHostsTakeEveryPlaceForVisitors(t *testing.T) {
 		})
 	})
 }
+
+// TestTheFlagOfRestoringOutlastsTheRestorersSilence bounds it by a day.
+func TestKnownBugRestorersThatStayAwayLeaveTheirShardFlagged(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.start()
+		for _, d := range w.from(wordShard().Position())[8:11] {
+			w.visit(d, wordShard(), wire.Bring{Restoring: true, Elsewhere: true})
+			w.check(d.Close())
+		}
+		time.Sleep(5 * time.Minute)
+		knownbug.Always(w.T, func() error {
+			if _, partial := w.search(w.reader, word); partial {
+				return errors.New("the word is flagged five minutes after they have gone")
+			}
+			return nil
+		})
+	})
+}
