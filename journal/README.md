@@ -485,6 +485,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-restarted-holders-stop-in-a-cut](bug-restarted-holders-stop-in-a-cut.md)
 - [bug-restarted-peers-join-before-copying](bug-restarted-peers-join-before-copying.md)
 - [bug-restarted-restorers-leave-flags](bug-restarted-restorers-leave-flags.md)
+- [bug-restarts-after-retire-stop-slowly](bug-restarts-after-retire-stop-slowly.md)
 - [bug-restore-in-place-unnoticed](bug-restore-in-place-unnoticed.md)
 - [bug-restore-leaves-cards](bug-restore-leaves-cards.md)
 - [bug-restore-leaves-deletes](bug-restore-leaves-deletes.md)
@@ -505,6 +506,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-returner-among-two-never-stops](bug-returner-among-two-never-stops.md)
 - [bug-router-restarts-cut-network-off](bug-router-restarts-cut-network-off.md)
 - [bug-saved-version-goes-back](bug-saved-version-goes-back.md)
+- [bug-second-peer-of-a-home-catches-up](bug-second-peer-of-a-home-catches-up.md)
 - [bug-seen-rename-hides-person](bug-seen-rename-hides-person.md)
 - [bug-shared-authors-counted-again](bug-shared-authors-counted-again.md)
 - [bug-short-references-hide-ties](bug-short-references-hide-ties.md)
