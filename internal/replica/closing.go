@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/replica/handover"
@@ -70,10 +71,18 @@ func (r *Replica) closedFrom(s shard.Shard) (from uint64) {
 // savesBelow returns the order from which a shard must save nothing. A lane's replica that is in doubt may lack
 // its closure, and the home's readers would skip what it saved. That doubt outlasts any fold.
 func (r *Replica) savesBelow(s shard.Shard) uint64 {
-	if s.IsLane() && r.RoleAt(s.Position()).Partial {
+	if s.IsLane() && r.RoleAt(s.Position()).Partial && !r.hasServedThroughout(s) {
 		return s.Range.Start
 	}
 	return r.closedFrom(s)
+}
+
+// hasServedThroughout reports whether a lane is younger than all that its range may lack. Only unflagged replicas close
+// a lane, and there are none elsewhere while this set can save, unless its side has given up on the others.
+func (r *Replica) hasServedThroughout(lane shard.Shard) bool {
+	s, opened := r.table.Load().at(lane.Position()), handover.EarliestOpening(lane.Range)
+	startedOver := time.Unix(r.Overlay.Standing().StartedOver, 0)
+	return s != nil && opened.After(s.resumed) && opened.After(s.barred) && opened.Sub(startedOver) > lease.DoubtLasts
 }
 
 // unlessClosed sends a record that has been taken above a closure on to the home. It comes after the sync, so no

@@ -76,7 +76,8 @@ func (k *handoverKeeper) count(home shard.Shard) error {
 		})
 	})
 	var young bool
-	if k.heat.withAny(home.Home, func(w *handover.Heat) { young = w.IsYoung(now) }); young {
+	k.heat.withAny(home.Home, func(w *handover.Heat) { young = w.IsYoung(now) })
+	if young || slices.ContainsFunc(held, func(lanes shard.Handover) bool { return !handover.MayClose(lanes, now) }) {
 		return errStillHot
 	}
 	// One lane of those in use mostly shows that the term is hot.

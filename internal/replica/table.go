@@ -52,7 +52,9 @@ type stretch struct {
 	tried time.Duration
 	// resumed is when it last got a lease after a spell without one.
 	resumed time.Time
-	roll    roll
+	// barred is when its set last had to leave writes to others who might be going on without it.
+	barred time.Time
+	roll   roll
 }
 
 func (s *stretch) held() bool { return s.rank < window && !s.bare }
@@ -247,6 +249,9 @@ func (t *table) coalesce() {
 				last.Hi, last.Since = s.Hi, max(last.Since, s.Since)
 				if s.resumed.After(last.resumed) {
 					last.resumed = s.resumed
+				}
+				if s.barred.After(last.barred) {
+					last.barred = s.barred
 				}
 				continue
 			}

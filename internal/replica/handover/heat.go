@@ -31,6 +31,7 @@ const (
 	watchEvery, watchNewEvery, newFor = 4 * time.Second, time.Second, 8 * time.Second
 	// A term that is still hot gets its next lanes in the last watches of a range. Any sooner, more would stay empty.
 	renewingWatches = 3
+	openedAhead     = renewingWatches*watchEvery + posting.ClockSlack
 	// ShortLook is the span of orders that a watch counts: one turn of 64 lanes.
 	ShortLook = 1 << 21
 	// LongLook is the same when a range ends: one turn of the most there can be.
@@ -133,7 +134,7 @@ func (w *Heat) JustSpread(now time.Time) bool {
 
 // CallsFor reports whether our own sight of a term bears out the lanes that a fellow proposes.
 func (w *Heat) CallsFor(h shard.Handover, held []shard.Handover, closed Closed, now time.Time) bool {
-	if !h.Range.Overlaps(posting.OrderAt(now), posting.OrderAt(now.Add(renewingWatches*watchEvery+posting.ClockSlack))) {
+	if !h.Range.Overlaps(posting.OrderAt(now), posting.OrderAt(now.Add(openedAhead))) {
 		return false
 	}
 	if now.Sub(w.measured).Abs() < 3*watchEvery {
@@ -142,6 +143,16 @@ func (w *Heat) CallsFor(h shard.Handover, held []shard.Handover, closed Closed, 
 	// Lanes that are too busy to be counted go on as they are.
 	present := LanesAt(held, posting.OrderAt(now))
 	return h.LaneBits == present.LaneBits
+}
+
+// EarliestOpening returns the time before which no honest replica signs the lanes of a range.
+func EarliestOpening(r shard.Range) time.Time {
+	return posting.FirstAt(r.Start).Time().Add(-openedAhead - posting.ClockSlack)
+}
+
+// MayClose reports whether a term that flared again could do without some lanes. Only more lanes can take their place.
+func MayClose(lanes shard.Handover, now time.Time) bool {
+	return lanes.LaneBits < shard.MaxLaneBits || lanes.Range.Last() < posting.OrderAt(now)
 }
 
 func lanesFrom(order uint64, bits uint8) shard.Handover {

@@ -1,0 +1,72 @@
+package hostile
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+// addWritersBeyondAHome cuts the upload of the word's home, so that a small crowd is more than it can bear.
+func (w *world) addWritersBeyondAHome() []*device {
+	for _, d := range w.from(wordShard().Position())[:10] {
+		d.upload = 200_000
+	}
+	return w.addCrowd(crowdSize)
+}
+
+// flareIsSaved has a crowd post the word 125 times a second. The home has the first half to spread it.
+func (w *world) flareIsSaved(crowd []*device, posts int) error {
+	const pause = 8 * time.Millisecond
+	pending := make([]bool, posts)
+	paced(posts, pause, func(i int) {
+		by := crowd[i%len(crowd)]
+		id := must(by.Publish(w.ctx, api.Draft{Text: word})).ID
+		time.Sleep(due)
+		pending[i] = must(by.Receipt(w.ctx, id)).State != api.Saved
+	})
+	if n := quorum.Count(pending[posts/2:], func(is bool) bool { return is }); n > 0 {
+		return fmt.Errorf("%d of the last %d posts stayed pending, with %d lanes", n, posts/2, w.mostLanes())
+	}
+	return nil
+}
+
+// split cuts off two of every five members, which flags every range.
+func (w *world) split() {
+	var lost []*device
+	for i, d := range w.from(wordShard().Position()) {
+		if i%5 >= 3 {
+			lost = append(lost, d)
+		}
+	}
+	w.cutOff(lost)
+}
+
+func TestFlaggedLanesSaveAHotTermsPosts(t *testing.T) {
+	simulate(t, 60, func(w *world) {
+		w.rules.Period = time.Minute // a flagged gate admits nothing in the period in which it resumed
+		crowd := w.addWritersBeyondAHome()
+		w.start()
+		w.split()
+		time.Sleep(3 * time.Minute)
+		if _, partial := w.search(w.reader, word); !partial {
+			w.Fatal("the split flags nothing")
+		}
+		w.check(w.flareIsSaved(crowd, 1200))
+	})
+}
+
+// No hand-over can take the place of one with the most lanes.
+func TestATermWithTheMostLanesFallsSilentAndFlaresAgain(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		crowd := w.addWritersBeyondAHome()
+		sleepInto(0)
+		w.plantLanes(time.Now(), []spell{{shard.MaxLaneBits, 1, 0}})
+		w.start()
+		time.Sleep(foldedIn)
+		w.check(w.flareIsSaved(crowd, 2000))
+	})
+}
