@@ -7,6 +7,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/pace"
+	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/lab/slowclock"
 )
@@ -59,10 +60,23 @@ type effort struct {
 	cpu, paused     time.Duration
 	late            simnet.Lateness
 	datagrams, lost int64
+	// processes has the CPU time of each peer that runs outside the lab's own.
+	processes map[int]time.Duration
+}
+
+func (e effort) cpuSince(before effort) time.Duration {
+	used := e.cpu - before.cpu
+	for pid, cpu := range e.processes {
+		used += max(cpu-before.processes[pid], 0) // one that has just ended reads as zero
+	}
+	return used
 }
 
 func (r *runner) readEffort() effort {
 	e := effort{real: slowclock.Real(), cpu: processCPU(os.Getpid()), late: r.fleet.Net.Lateness()}
+	if r.Settings.Mode == scenario.Process {
+		e.processes = r.readProcesses()
+	}
 	if e.datagrams, e.lost = r.fleet.Net.Datagrams(); r.pacer != nil {
 		e.paused = r.pacer.Paused()
 	}
@@ -75,7 +89,7 @@ func (s *sampler) sampleStrain(at time.Duration) {
 	late := now.late.Since(before.late)
 	strain := history.Strain{
 		At: at, Stage: s.stageUpTo(at), Machine: s.Machine, Peers: len(s.fleet.Peers), Cores: runtime.GOMAXPROCS(0),
-		Real: now.real.Sub(before.real), CPU: now.cpu - before.cpu, Paused: now.paused - before.paused,
+		Real: now.real.Sub(before.real), CPU: now.cpuSince(before), Paused: now.paused - before.paused,
 		Packets: late.Packets, VeryLate: late.Very, Waited: late.Sum,
 		Datagrams: now.datagrams - before.datagrams, Lost: now.lost - before.lost, LiveBytes: liveBytes(),
 	}
