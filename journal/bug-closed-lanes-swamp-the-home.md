@@ -19,7 +19,7 @@ And 256 lanes are not folded until their range has ended.
 
 **Cost.** If a term with 256 lanes falls silent, its readers ask all of them for up to 81 s longer.
 
-**Left.** A flagged lane that is older than its set's return still sends its posts home, since the set cannot tell it from one that was closed elsewhere.
+**Left.** A flagged lane that is older than its set's return still sends its posts home, since the set cannot tell it from one that was closed elsewhere: `TestKnownBugFlaggedLanesSwampTheirHomeJustAfterAPause`.
 So does any flagged lane for a day after its side has started over or retired members without being whole: those may be running, and folding.
 
 **Tests.** `TestFlaggedLanesSaveAHotTermsPosts`, `TestATermWithTheMostLanesFallsSilentAndFlaresAgain`.

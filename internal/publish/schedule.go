@@ -39,6 +39,8 @@ type setback struct {
 	stalled, swamped bool
 	// unserving are the replicas that did not serve it.
 	unserving []peerid.ID
+	// firstTried is when a delivery's first round began.
+	firstTried time.Time
 }
 
 // blamed names one replica for all, or none. It is the least, so that sets which overlap mostly share it.

@@ -65,7 +65,7 @@ func Call[Req, Rep any](c *Client, method transport.Method[wire.Request[Req], wi
 		if to.IsAppeal() {
 			return deliverVia[Rep](ctx, c, method.Code, to, request)
 		}
-		if wire.Summonable(method.Code) {
+		if wire.Summonable(method.Code) && time.Since(to.FirstTried) >= timeToStore {
 			return insist(ctx, c, method, to.Peer, request)
 		}
 		return method.Call(ctx, c.Endpoint, to.Peer, request)

@@ -15,19 +15,22 @@ import (
 // they cannot wait for a grievance to ripen. A fellow that has served them delivers their request instead.
 
 // Enlist has the largest group that has answered alike, if it is no quorum, deliver the request to each of its fellows
-// once. It waits until those are late, and leaves alone any that lacks a lease or is short of upload.
+// once. It waits until those are late, and leaves alone any that lacks a lease, upload or a quick disk.
 func (r *Round[T]) Enlist(alike func(a, b T) bool) {
-	if r.AwaitsMore() {
+	endpoint := r.driver.client.Endpoint
+	// A request is resent only after two of the usual syncs, and only then does a replica say that it is at work.
+	if r.awaitsFor(r.TimeToAnswer() + 2*endpoint.Handling(wire.WriteMethod.Code)) {
 		return
 	}
 	allies, set := r.allies(alike)
-	short := func(p peerid.Peer) bool { return r.driver.client.Endpoint.Short(p.ID) }
+	short := func(p peerid.Peer) bool { return endpoint.Short(p.ID) }
 	bailiffs := slices.DeleteFunc(slices.Clone(allies), short)
-	if len(bailiffs) == 0 || len(allies) >= ring.Quorum || r.driver.client.Endpoint.Pressed(upload.Posting) {
+	if len(bailiffs) == 0 || len(allies) >= ring.Quorum || endpoint.Pressed(upload.Posting) {
 		return
 	}
 	for i, p := range r.asked {
-		if p.allied != nil || p.declined || !set.Has(p.ID) || slices.Contains(allies, p.Peer) || short(p.Peer) {
+		excused := p.declined || short(p.Peer) || p.Answer == nil && endpoint.SlowToStore(p.ID)
+		if p.allied != nil || excused || !set.Has(p.ID) || slices.Contains(allies, p.Peer) {
 			continue
 		}
 		to := p.Target

@@ -3,6 +3,7 @@ package transport
 import (
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/upload"
 )
 
@@ -39,6 +40,9 @@ func (e *Endpoint) learnHandling(c *call, f *frame) {
 		path = rtt.mean - max(2*rtt.deviation, pieceTime)
 	}
 	atWork := f.typ == frameStatus && !f.has(flagLast) && f.pieces == allPieces(len(c.request))
+	if atWork {
+		c.peer.slowUntil = e.now() + shortFor
+	}
 	switch now := e.now(); {
 	case f.typ == frameReply && c.rounds == 1 && now < c.resendAt-e.handling[c.code]:
 		e.handling.move(c.code, -1)
@@ -52,4 +56,12 @@ func (e *Endpoint) Handling(code uint8) time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.handling[code]
+}
+
+// SlowToStore reports whether a peer has lately said that it was still at work on one of this peer's writes.
+func (e *Endpoint) SlowToStore(id peerid.ID) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	s := e.sessions.find(id)
+	return s != nil && e.now() < s.slowUntil
 }

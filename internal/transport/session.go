@@ -26,6 +26,7 @@ type session struct {
 	// As its caller.
 	answeredAt time.Duration // zero if it has never answered
 	shortUntil time.Duration // its last answer was flagged, and is believed until then
+	slowUntil  time.Duration // it was still at work on a write that we resent, which is remembered until then
 	silent     bool          // it left our last call unanswered, resends included, and has sent nothing since
 	rtt        rttEstimate
 	token      Token

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 )
@@ -68,5 +70,24 @@ func TestATermWithTheMostLanesFallsSilentAndFlaresAgain(t *testing.T) {
 		w.start()
 		time.Sleep(foldedIn)
 		w.check(w.flareIsSaved(crowd, 2000))
+	})
+}
+
+// For all that their replicas know, others have closed those lanes during the pause.
+func TestKnownBugFlaggedLanesSwampTheirHomeJustAfterAPause(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		w.rules.Period = 10 * time.Second
+		crowd := w.addWritersBeyondAHome()
+		sleepInto(30 * time.Second)
+		w.start()
+		w.split()
+		time.Sleep(40 * time.Second)
+		setAll(w.members, simnet.Frozen)
+		time.Sleep(20 * time.Second)
+		setAll(w.members, simnet.Awake)
+		time.Sleep(25 * time.Second)
+		if knownbug.Always(w, func() error { return w.flareIsSaved(crowd, 1200) }); w.mostLanes() == 1 {
+			w.Error("the term got no lanes")
+		}
 	})
 }
