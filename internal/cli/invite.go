@@ -34,7 +34,7 @@ you name. To a closed network it lets anyone in for 30 days.`,
 			fmt.Fprintln(s.out, made.Text)
 			fmt.Fprintln(s.notes, "The new peer must reach one of:", text.Printable(strings.Join(made.Addresses, ", ")))
 			if made.Closed {
-				fmt.Fprintln(s.notes, "Send it privately. It lets anyone in, and cannot be taken back.")
+				fmt.Fprintln(s.notes, "Send it privately. It lets anyone in for 30 days, and cannot be taken back.")
 			}
 		})
 	})

@@ -32,6 +32,10 @@ func (n *Node) Invite(ctx context.Context, addresses ...string) (api.Invitation,
 	if len(addresses) == 0 {
 		return api.Invitation{}, api.Errorf(api.ErrUnavailable, "no storing peer answers, so name the HOST:PORT of one")
 	}
+	if n.rules.Closed && n.client.Overlay.DoubtsTime() {
+		return api.Invitation{}, api.Errorf(api.ErrUnavailable,
+			"too few members answer to confirm this machine's clock, by which an invitation expires")
+	}
 	ticket := n.secret.Ticket(n.clock.Now().Add(invitationLasts))
 	text := invitation.Invitation{Network: n.rules.ID(), Secret: ticket, Addresses: addresses}.Encode()
 	return api.Invitation{Text: text, Addresses: addresses, Closed: n.rules.Closed}, nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/replica"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -28,12 +29,21 @@ const (
 
 const upgradeAdvice = "Upgrade whichever is older. All the peers of a network need the same wire version."
 
+// presence leaves out a rival that is only hearsay, if this peer's fellows give it leases.
+func (n *Node) presence() overlay.Presence {
+	p := n.client.Overlay.Presence()
+	if p.RivalIsHearsay && n.replica != nil && n.replica.Health().Serving && n.client.Overlay.IsMember() {
+		p.Rival = peerid.Peer{}
+	}
+	return p
+}
+
 // Status returns the peer's account of itself.
 func (n *Node) Status(ctx context.Context) (api.Status, error) {
 	n.client.Overlay.Refresh(ctx)
 	o, stats := n.client.Overlay, n.Stats()
 	self, mayStore := o.Self()
-	presence, broken := o.Presence(), n.cfg.Store.Check()
+	presence, broken := n.presence(), n.cfg.Store.Check()
 	var health replica.Health
 	role := api.Client
 	if n.replica != nil && mayStore && !presence.Rival.Addr.IsValid() && broken == nil {

@@ -168,8 +168,10 @@ func (o *Overlay) takeRecord(r Record, how delivery) {
 // outranked reports whether a lower key holds e's position.
 func (o *Overlay) outranked(e *entry) bool {
 	holder := o.table.at(e.pos)
-	return holder != nil && slices.Compare(holder.Peer.ID[:], e.Peer.ID[:]) < 0
+	return holder != nil && outranks(holder.Peer.ID, e.Peer.ID)
 }
+
+func outranks(a, b peerid.ID) bool { return slices.Compare(a[:], b[:]) < 0 }
 
 // needsProof reports whether e must answer us before it is admitted: anyone can replay a dead
 // peer's record, or sign one with another's address.
@@ -283,6 +285,8 @@ func (o *Overlay) prove(c *candidate) {
 		delete(o.pending, c.Peer.ID)
 		if err == nil && status.Member {
 			o.admit(c.entry)
+		} else if err != nil && c.pos == o.self.Pos && outranks(c.Peer.ID, o.id) {
+			o.own.unheardRival = c.Peer
 		}
 	}
 	o.settle()

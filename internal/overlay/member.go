@@ -38,6 +38,8 @@ type membership struct {
 	drops    []time.Duration
 	// awayUntil is when an Announce may take effect again.
 	awayUntil time.Duration
+	// unheardRival is said to hold our place, and has not answered us.
+	unheardRival peerid.Peer
 }
 
 // IsMember reports whether this peer is in the ring, as far as it knows.

@@ -57,6 +57,8 @@ type Presence struct {
 	Displaced bool
 	// Rival is the member that holds this peer's place, if any.
 	Rival peerid.Peer
+	// RivalIsHearsay says that it does not answer, as behind a router without hairpinning. Anyone could have made it up.
+	RivalIsHearsay bool
 }
 
 // Presence returns what the tests of reachability have found.
@@ -71,6 +73,8 @@ func (o *Overlay) Presence() Presence {
 	p.Displaced = o.own.member && len(r.advertised) > 0 && !slices.Contains(r.advertised, o.self.Addr)
 	if o.storing() && o.outranked(&entry{Record: Record{Peer: o.self.Peer}, pos: o.self.Pos}) {
 		p.Rival = o.table.at(o.self.Pos).Peer
+	} else if rival := o.own.unheardRival; rival.Addr.IsValid() && o.Place(rival) == o.self.Pos {
+		p.Rival, p.RivalIsHearsay = rival, true
 	}
 	return p
 }

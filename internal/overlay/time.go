@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -35,4 +36,14 @@ func (rt *router) confirmTime(ctx context.Context) {
 	ask(contacts)
 	ask(rt.lookUp(ctx, pos))
 	calls.Wait()
+}
+
+// DoubtsTime reports whether the clock has yet to be confirmed, in a network that has the members for that.
+func (o *Overlay) DoubtsTime() bool {
+	if o.clock.Confirmed() {
+		return false
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return !o.storing() || 1+len(slices.Collect(o.baseline().Voters())) >= ring.Quorum
 }

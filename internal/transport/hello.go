@@ -227,6 +227,9 @@ func (e *Endpoint) receiveHello(p packet, from netip.AddrPort) {
 		return
 	}
 	welcome, applicant := welcomeBody{ID: e.ID(), Greeting: e.greeting}, e.keys.secret.applicantsKey(p, e.clock())
+	if applicant != nil && e.doubtsNow != nil && e.doubtsNow() {
+		return
+	}
 	if applicant != nil { // blank until the work is known to be worth it
 		welcome.SealedSecret = make([]byte, len(e.keys.secret)+box.AnonymousOverhead)
 	}

@@ -3,6 +3,7 @@ package addresses_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"sync"
@@ -241,4 +242,38 @@ func TestASecondPeerInASubnetSaysThatItStandsByAndTakesOver(t *testing.T) {
 		time.Sleep(Due)
 		w.Expect("storm", post)
 	})
+}
+
+// Their router has no hairpinning.
+func TestASecondPeerThatCannotReachTheFirstSaysThatItStandsBy(t *testing.T) {
+	for _, spareIsOlder := range []bool{false, true} {
+		t.Run(fmt.Sprint("older ", spareIsOlder), func(t *testing.T) {
+			InEmptyWorld(t, nil, func(t *testing.T, w *World) {
+				for _, addr := range []string{"198.20.1.1", "198.20.2.1", "198.20.3.1", "198.20.4.1", "198.20.5.1", "198.20.5.2"} {
+					addAt(w, addr+":7707", HomeLink)
+				}
+				holder, spare := w.Peers[4], w.Peers[5]
+				if spare.ID < holder.ID {
+					holder, spare = spare, holder
+				}
+				w.Part([]*Peer{holder}, []*Peer{spare})
+				if spareIsOlder {
+					w.Kill(holder)
+					w.ComesToShow(time.Minute, spare, api.Storing)
+					w.Start(holder)
+				} else {
+					w.Restart(spare)
+				}
+				time.Sleep(2 * time.Minute)
+				for range 120 {
+					if time.Sleep(time.Second); !w.Shows(spare, api.Client, "subnet_taken") {
+						status := Must(spare.Status(w.Ctx))
+						t.Fatalf("it is %s, with %v", status.Role, status.Problems)
+					}
+				}
+				w.Kill(holder)
+				w.ComesToShow(time.Minute, spare, api.Storing)
+			})
+		})
+	}
 }
