@@ -93,12 +93,18 @@ type course struct {
 	retrying bool
 	// postUnknown says that the author's replicas lack the post of a pending delete.
 	postUnknown bool
+	// shownPost is a tombstone's post if the network has it. One that never left this peer must not go out with its delete.
+	shownPost []byte
 	// unknownSince is when they first had no version of a duty's record.
 	unknownSince time.Time
 }
 
 func newCourse(t task, record *posting.Record) course {
-	return course{task: t, subject: record, pause: t.Pause}
+	c := course{task: t, subject: record, pause: t.Pause}
+	if t.isDuty() && record.Kind == posting.Tombstone && len(t.Former) > 0 {
+		c.shownPost = t.Former[0]
+	}
+	return c
 }
 
 // next takes in what came of a step, and returns the one after it.
@@ -193,6 +199,9 @@ func (c *course) retry(first ...step) {
 func (c *course) meet(others []*posting.Record) {
 	for _, other := range others {
 		known := func(raw []byte) bool { return posting.SumOf(raw) == other.Sum }
+		if other.Kind == posting.Post && rivals(c.subject, other) {
+			c.shownPost = other.Raw
+		}
 		switch {
 		case !rivals(c.subject, other):
 		case other.Supersedes(c.subject):

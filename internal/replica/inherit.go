@@ -51,10 +51,13 @@ func (r *Replica) inherit(fetched *wire.Fetched) error {
 	if len(fetched.Displaced) == 0 {
 		return nil
 	}
-	winners := r.authorsEntries(fetched.Entries)
+	return r.inheritFor(r.authorsEntries(fetched.Entries), fetched.Displaced)
+}
+
+func (r *Replica) inheritFor(winners map[posting.ID]*shard.Entry, displaced [][]byte) error {
 	var owed []*duty
 	var losers []*posting.Record
-	for _, raw := range fetched.Displaced[:min(len(fetched.Displaced), len(winners)*wire.MaxOthers)] {
+	for _, raw := range displaced[:min(len(displaced), len(winners)*wire.MaxOthers)] {
 		if loser, err := r.Verifier.Open(raw); err == nil && winners[loser.ID] != nil &&
 			!r.displaced.owed.Contains(loser.Sum) {
 			losers = append(losers, loser)
@@ -85,11 +88,20 @@ func (r *Replica) inherit(fetched *wire.Fetched) error {
 	return err
 }
 
-// inheritFromFellows comes before a writer's tombstone is kept without its post. Nothing would copy the duty later.
-func (r *Replica) inheritFromFellows(ctx context.Context, e *shard.Entry) {
-	if e.Record.Kind != posting.Tombstone || e.Shard.Content() != shard.Posts || r.holds(e.Key()) {
-		return
+// lacksPostOf reports whether an entry of an author's shard is a tombstone that would meet nothing there.
+func (r *Replica) lacksPostOf(e *shard.Entry) bool {
+	return e.Record.Kind == posting.Tombstone && e.Shard.Content() == shard.Posts && !r.holds(e.Key())
+}
+
+// inheritWithWrite comes before a writer's tombstone is kept without its post. Nothing would copy the duty later.
+func (r *Replica) inheritWithWrite(ctx context.Context, e *shard.Entry, post []byte) {
+	_ = r.inheritFor(map[posting.ID]*shard.Entry{e.Record.ID: e}, [][]byte{post}) // a full disk stops no delete
+	if !r.knowsTermsOf(e) {
+		r.inheritFromFellows(ctx, e)
 	}
+}
+
+func (r *Replica) inheritFromFellows(ctx context.Context, e *shard.Entry) {
 	ctx, cancel := context.WithTimeout(ctx, r.fellowPatience())
 	defer cancel()
 	method, fetch := wire.FetchMethod, wire.Fetch{Keys: []shard.Key{e.Key()}, Urgency: wire.Vital}

@@ -12,6 +12,7 @@ import (
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -176,5 +177,27 @@ func TestKnownBugARepeatedDeleteIsSavedWhileTheHoldersOfItsDutyAreMissing(t *tes
 			w.Errorf("after a return the delete is %q", state)
 		}
 		w.expectFlagUntilFound(text, 0, due)
+	})
+}
+
+// The three that have the post admit its delete, and crash before anyone has copied from them.
+func TestARepeatedDeleteWaitsForItsTermsThoughAllWhoHadItsPostAreMissing(t *testing.T) {
+	simulate(t, 24, func(w *world) {
+		members := w.from(w.writersShard().Home)
+		text := w.stubbornWord(members[:2*overlay.RoutePeers])
+		w.corrupt(members[:3], shun(transport.ErrSilent, always, wire.FetchMethod.Code, wire.PullMethod.Code))
+		w.start()
+		post := must(w.writersKey().Post(time.Now(), text))
+		w.plantOnHolders(shard.Entry{Shard: shard.Word(text).Shard, Record: post})
+		w.plant(members[:3], shard.Entry{Shard: w.writersShard(), Record: post})
+		w.abandonDelete(post.ID.String())
+		for _, d := range members[:3] {
+			w.check(d.Close())
+		}
+		time.Sleep(time.Minute)
+		w.expectRepeatToWait(post.ID.String(), text)
+		if pending := must(w.reader.Pending(w.ctx)); len(pending) != 1 || pending[0].Text != text {
+			w.Errorf("the repeat has not learned its post: %+v", pending)
+		}
 	})
 }

@@ -39,6 +39,12 @@ func TestALostDeleteIsSentAgainWhenAsked(t *testing.T) {
 	for name, again := range map[string]func(*World, *Peer, string){
 		"by a delete": func(w *World, writer *Peer, id string) { Must(writer.Delete(w.Ctx, id, "")) },
 		"by a purge":  func(w *World, writer *Peer, _ string) { w.Purge(writer, api.Purge{All: true}) },
+		"offline": func(w *World, writer *Peer, id string) {
+			heal := w.Part([]*Peer{writer}, w.Peers)
+			Must(writer.Delete(w.Ctx, id, ""))
+			heal()
+			w.Drain(writer)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			InWorld(t, 5, 1000, func(_ *testing.T, w *World) {
