@@ -28,9 +28,10 @@ var (
 	errLeaving     = api.Errorf(api.ErrConflict, "the identity is leaving; to write again, cancel its pending purge")
 )
 
-// A purge is a pending order. It does not change: the next stage is another purge.
+// A purge is a pending order. That does not change: the next stage is another purge.
 type purge struct {
 	purgeOrder
+	place
 	// members are the posts of its import, or nil for all.
 	members map[posting.ID]bool
 	deleted *atomic.Int64
@@ -159,9 +160,12 @@ func (a *Account) loadPurges() error {
 }
 
 func (a *Account) resumePurges() {
+	done := a.purges.takeTurn()
 	for _, p := range a.purges.list() {
-		a.startPurge(p)
+		a.stopPostsOf(p)
 	}
+	a.startPurges()
+	done()
 	var orders []purgeOrder
 	_ = a.store.View(func(tx store.Reader) (err error) { // loadPurges has just read them
 		orders, err = ordersIn(tx)
@@ -179,9 +183,9 @@ func (a *Account) newPurge(tx store.Reader, order purgeOrder) *purge {
 	return p
 }
 
-// movePurge takes an order to its next stage. It needs the turn.
-func (a *Account) movePurge(order purgeOrder) error {
-	orders := append([]purgeOrder{order}, a.purges.narrowedBy(order)...)
+// movePurge takes an order, and any others, to the next stage. It needs the turn.
+func (a *Account) movePurge(order purgeOrder, others ...purgeOrder) error {
+	orders := slices.Concat([]purgeOrder{order}, others, a.purges.narrowedBy(order))
 	next := make([]*purge, len(orders))
 	err := store.UpdateFromReserve(a.store, func(w store.Writer) (err error) {
 		for i, order := range orders {
@@ -196,9 +200,10 @@ func (a *Account) movePurge(order purgeOrder) error {
 	}
 	for i, p := range next {
 		if a.purges.set(orders[i].id(), p); p != nil {
-			a.startPurge(p)
+			a.stopPostsOf(p)
 		}
 	}
+	a.startPurges()
 	a.tellCancel(order)
 	return nil
 }
@@ -229,22 +234,30 @@ func (a *Account) putPurge(w store.Writer, order purgeOrder) (next *purge, err e
 	return next, order.put(w)
 }
 
-func (a *Account) startPurge(p *purge) {
-	if p.Stage != running || p.replaced.Err() != nil {
-		return
+func (a *Account) stopPostsOf(p *purge) {
+	if p.Stage == running && p.replaced.Err() == nil {
+		a.publisher.Interrupt(p.Author)
 	}
-	a.publisher.Interrupt(p.Author)
-	a.purges.runners.Go(newPurgeRun(a, p).run)
+}
+
+// endPurge takes in that a purge has deleted every post that it is sure of.
+func (a *Account) endPurge(p *purge, undecided []posting.ID) error {
+	defer a.purges.takeTurn()()
+	return a.replaceInTurn(p, p.done(undecided), a.purges.doneWith(p, undecided)...)
 }
 
 // replacePurge takes a purge to its next stage, unless something else has happened to it.
 func (a *Account) replacePurge(p *purge, next purgeOrder) error {
 	defer a.purges.takeTurn()()
+	return a.replaceInTurn(p, next)
+}
+
+func (a *Account) replaceInTurn(p *purge, next purgeOrder, others ...purgeOrder) error {
 	if a.purges.get(p.id()) != p {
 		return publish.ErrNotPending
 	}
 	next.Deleted = int(p.deleted.Load())
-	return a.movePurge(next)
+	return a.movePurge(next, others...)
 }
 
 // purgeNow returns an order as it stands. It needs the turn.

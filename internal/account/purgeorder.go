@@ -257,6 +257,20 @@ func (o purgeOrder) judge(id posting.ID, own bool) verdict {
 // sparesNone reports whether the order takes posts of any date.
 func (o purgeOrder) sparesNone() bool { return o.Leaving && !o.Restored }
 
+// isLike reports whether two orders differ only in when they were given.
+func (o purgeOrder) isLike(other purgeOrder) bool {
+	return o.Stamped && other.Stamped && o.Import == "" && other.Import == "" &&
+		o.Author == other.Author && o.Leaving == other.Leaving && o.Restored == other.Restored
+}
+
+// mayWait reports whether the order names no date, and has not been reached.
+func (o purgeOrder) mayWait() bool { return o.Spares == endless }
+
+// includes reports whether the order, if it is begun now, does all the work of another that waits.
+func (o purgeOrder) includes(other purgeOrder) bool {
+	return o.isLike(other) && o.mayWait() && other.mayWait() && o.Until >= other.Until && o.Own >= other.Own
+}
+
 // isPending reports whether the order is listed, and can be cancelled.
 func (o purgeOrder) isPending() bool {
 	return o.Stage == running || o.hold() != "" || o.Stage == ended && o.Leaving

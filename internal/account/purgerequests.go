@@ -77,7 +77,8 @@ func (a *Account) orderPurge(ctx context.Context, request api.Purge) (id string,
 	author := signer.Key()
 	id = purgeOrder{Author: author, Import: request.Import, Named: limitOf(request), Leaving: request.Leave}.id()
 	var seen *survey
-	if request.All && !request.Leave && limitOf(request) > posting.OrderAt(a.clock.Past()) && a.purges.get(id) == nil {
+	begins := a.purges.get(id) == nil && (!request.Until.IsZero() || !a.purges.hasLine(author))
+	if request.All && !request.Leave && limitOf(request) > posting.OrderAt(a.clock.Past()) && begins {
 		seen = a.surveyWithin(ctx, author, purgePatience*3/4)
 	}
 	thaw, err := a.publisher.FreezeDates(ctx, author)

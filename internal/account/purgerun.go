@@ -68,10 +68,11 @@ func (r *purgeRun) take(ctx context.Context, step purgeStep) error {
 		saved, err := a.publisher.SavedPosts(r.Author)
 		return cmp.Or(err, r.deleteEach(ctx, slices.DeleteFunc(saved, r.spares)))
 	default:
+		a.leaveLine(r.purge)
 		if err := r.deleteOwn(ctx); err != nil {
 			return err
 		}
-		return a.replacePurge(r.purge, r.done(r.undecided))
+		return a.endPurge(r.purge, r.undecided)
 	}
 }
 

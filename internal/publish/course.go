@@ -93,7 +93,7 @@ type course struct {
 	retrying bool
 	// postUnknown says that the author's replicas lack the post of a pending delete.
 	postUnknown bool
-	// shownPost is a tombstone's post if the network has it. One that never left this peer must not go out with its delete.
+	// shownPost is a tombstone's post if the network has it. One that never left this peer must not go out now.
 	shownPost []byte
 	// unknownSince is when they first had no version of a duty's record.
 	unknownSince time.Time

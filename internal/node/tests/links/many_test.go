@@ -97,3 +97,29 @@ func TestALongListOfMutesIsPublishedAndWithdrawnOnAPoorLink(t *testing.T) {
 		}
 	})
 }
+
+// Each repeat without the reply's until is another purge.
+func TestPurgesEndThoughEachPollOrdersAnother(t *testing.T) {
+	onPoorLinks(t, func(t *testing.T, w *World, phone *Peer) {
+		saveLongestPosts(w, 30)
+		first := Must(phone.DeletePosts(w.Ctx, api.Purge{All: true}))
+		isFirst := func(write api.PendingWrite) bool {
+			return write.Kind == api.PurgeWrite && write.Time.Equal(first.Until)
+		}
+		var polls []api.PurgeReceipt
+		withinTenMinutes(t, "the first has ended", func() bool {
+			polls = append(polls, Must(phone.DeletePosts(w.Ctx, api.Purge{All: true})))
+			return !slices.ContainsFunc(Must(phone.Pending(w.Ctx)), isFirst)
+		})
+		Must(phone.Publish(w.Ctx, api.Draft{Text: "storm"}))
+		polls = append(polls, Must(phone.DeletePosts(w.Ctx, api.Purge{All: true})))
+		withinTenMinutes(t, "all have ended", func() bool { return len(Must(phone.Pending(w.Ctx))) == 0 })
+		for _, poll := range polls {
+			if state := Must(phone.DeletePosts(w.Ctx, api.Purge{All: true, Until: poll.Until})).State; state != api.Saved {
+				t.Fatalf("one is %q", state)
+			}
+		}
+		time.Sleep(Due)
+		w.Expect("storm")
+	})
+}

@@ -1,6 +1,7 @@
 package purges_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -20,4 +21,32 @@ func TestAPurgeEndsOnALinkThatIsTooSlowForASearch(t *testing.T) {
 		time.Sleep(Due)
 		w.ExpectShown("regret")
 	})
+}
+
+func TestAPurgeInLineGoesOnWhenAnotherIsCancelled(t *testing.T) {
+	for cancelled, name := range []string{"the first", "one that waits", "the newest"} {
+		t.Run(name, func(t *testing.T) {
+			inWorldWithOneClock(t, func(w *World, addDevice func() *Peer, _ func(time.Duration)) {
+				phone := addDevice()
+				w.Save(phone, api.Draft{Text: "regret"})
+				heal := w.Part([]*Peer{phone}, slices.DeleteFunc(slices.Clone(w.Peers), func(p *Peer) bool { return p == phone }))
+				var last api.Receipt
+				for range 3 {
+					last = Must(phone.Publish(w.Ctx, api.Draft{Text: "regret"}))
+					Must(phone.DeletePosts(w.Ctx, api.Purge{All: true}))
+				}
+				isPost := func(p api.PendingWrite) bool { return p.Kind != api.PurgeWrite }
+				purges := slices.DeleteFunc(Must(phone.Pending(w.Ctx)), isPost)
+				Must(phone.Cancel(w.Ctx, purges[cancelled].ID))
+				heal()
+				w.Drain(phone)
+				time.Sleep(Due)
+				if name == "the newest" {
+					w.Expect("regret", last)
+				} else {
+					w.Expect("regret")
+				}
+			})
+		})
+	}
 }
