@@ -6,10 +6,10 @@
 
 **Cause.** A receipt that said `deleted` ended every later delete on the device.
 
-**Fix.** The device looks in the author's shard first, and sends the tombstone again if the post is there.
+**Fix.** A delete ignores that receipt, and goes as it would from any other device. Its admission shows the post if the author's shard has that.
 
-**Cost.** One search for each repeated delete.
+**What failed.** At first the device searched the author's shard, and went by its receipt if that gave no sure answer within 2 s. So a repeat was still `saved` offline or on a slow link, as a reading of the fix showed.
 
-**Left.** A device that cannot read that shard goes by its receipt, unless a purge has listed the post.
+**Cost.** A repeated delete takes an admission and one write, and counts among a gateway's pending writes. Offline it is `pending`, and it gets a 404 if the network has lost both the post and its tombstone.
 
-**Test.** `TestALostDeleteIsSentAgainWhenAsked` fails without the fix.
+**Test.** `TestALostDeleteIsSentAgainWhenAsked` fails without the fix, and its offline case with the first.

@@ -86,17 +86,14 @@ func (p *Publisher) CancelUnsentOf(author posting.Key, which func(posting.ID) bo
 // DeleteInBulk is Delete for a caller that bounds its own writes. It returns Pending
 // only once the delete waits for the rate or for its post, which may take for ever.
 func (p *Publisher) DeleteInBulk(ctx context.Context, tombstone *posting.Record) (api.State, error) {
-	j, err := p.startDelete(ctx, tombstone, Origin{unbounded: true})
-	for j != nil && err == nil {
+	j, err := p.startDelete(tombstone, Origin{unbounded: true})
+	for err == nil {
 		var state api.State
 		if state, err = j.await(ctx); state == api.Saved || j.waitsFor() != api.ForNetwork || j.ctx.Err() != nil {
 			return state, err
 		}
 	}
-	if err != nil {
-		return "", err
-	}
-	return api.Saved, nil
+	return "", err
 }
 
 func (j *job) waitsFor() api.Wait {

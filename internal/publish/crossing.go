@@ -36,7 +36,7 @@ func (j *job) noteCrossing(r report) report {
 			_, _ = j.See([]*posting.Record{other}) // or else the next prepare reads it
 			return report{err: errAgain}
 		}
-		j.undone.Store(own.Author, undone{own.Sum, other, lost})
+		j.undone.Add(own.Author, undone{own.Sum, other, lost})
 	}
 	return r
 }
@@ -44,8 +44,7 @@ func (j *job) noteCrossing(r report) report {
 // Mended returns the fields of a version, with any that it has undone unknowingly put back.
 // An app's edit that has crossed a removal stands, since the app signs only what it has asked for.
 func (p *Publisher) Mended(profile *posting.Record) (_ api.ProfileDraft, differs bool) {
-	noted, _ := p.undone.Load(profile.Author)
-	if u, ok := noted.(undone); ok && u.by == profile.Sum && !u.earlier.IsRemoval() {
+	if u, ok := p.undone.Peek(profile.Author); ok && u.by == profile.Sum && !u.earlier.IsRemoval() {
 		return merge(draftOf(profile), u.fields, draftOf(u.earlier)), true
 	}
 	return draftOf(profile), false

@@ -89,7 +89,7 @@ func UpdateRequests(w store.Writer, author posting.Key) (err error) {
 	return err
 }
 
-// HasTaken reports whether a record is under way, is in the outbox or has a receipt, or its request has made a post.
+// HasTaken reports whether a record is pending or is a post with a receipt, or its request has made a post.
 func (p *Publisher) HasTaken(record *posting.Record, requestID string) bool {
 	key := taskKey(record.ID, record.Sum)
 	p.mu.Lock()
@@ -97,5 +97,6 @@ func (p *Publisher) HasTaken(record *posting.Record, requestID string) bool {
 	p.mu.Unlock()
 	_, repeats, _ := p.Requested(record, Origin{RequestID: requestID}) // a conflict is for the write to report
 	receipt, _ := p.kept(record.ID)
-	return pending || repeats || receipt.State == api.Deleted || receipt.State == api.Saved && record.Kind == posting.Post
+	ended := receipt.State == api.Deleted || receipt.State == api.Saved
+	return pending || repeats || ended && record.Kind == posting.Post
 }
