@@ -22,7 +22,7 @@ The stream gives the newest 200 to 400 posts, and says `skipped` for the rest.
 - An import seemed to hang. Its workers waited in `sync.OnceValues`, and virtual time stands still while a goroutine waits for a mutex. They now wait on a channel.
 - Purges seemed never to end. The test polled without the reply's `until`, so each poll began another purge, and hundreds of them flooded the link.
 
-**What is left.** In one run without a fixed seed, the purge at 128 kbit/s was not saved after two hours. The cause is not traced. With seeds 1 to 5 it took 72 or 73 minutes.
+**A find.** In one run without a fixed seed, the purge at 128 kbit/s was not saved after two hours. [Its own tombstones had stopped it](bug-tombstones-stop-a-purge-on-a-thin-link.md).
 
 **Tests.** `TestManyPostsAreCaughtUpWithExportedAndLeftOnAPoorLink`, `TestALongListOfMutesIsPublishedAndWithdrawnOnAPoorLink` and `TestAnImportEndsAndIsTakenBackOnAPoorLink`.
 They have these sizes with `MURMUR_TEST_FULL_SIZE=1`, and then take seven minutes of processor time.

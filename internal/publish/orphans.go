@@ -92,7 +92,7 @@ func (p *Publisher) heedRecalls(ctx context.Context, orphans []posting.ID) (sure
 		for _, recall := range recalls {
 			if slices.Contains(orphans, recall.ID) {
 				state, err := p.Delete(ctx, recall)
-				if state == api.Saved { // which may have been said of the post's new ID
+				if state == api.Saved && p.Current(recall.ID) != recall.ID { // which was said of the post's new ID
 					_, err = p.delete(ctx, recall, Origin{})
 				}
 				sure = sure && err == nil

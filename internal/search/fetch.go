@@ -56,30 +56,36 @@ func (r *Reader) PostsBy(ctx context.Context, author posting.Key, high posting.I
 
 // readAuthor reads a page of an author's posts, as long a one as arrives, and sets the quest's want to that.
 func (r *Reader) readAuthor(ctx context.Context, author posting.Key, q *quest, proofs bool) (*pool, finding) {
-	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
 	home := shard.From(author, shard.Posts)
 	for step := (stride{}); ; {
 		q.want = step.size()
 		began := time.Now()
-		s := r.scanFor(home.Shard, r.newPool(home.Shard, everything, q.low, q.high), *q)
-		s.slack, s.proofs, s.giveUp = hot.PageSlack, proofs, r.stuckAt(began)
-		within, cancel := r.patiently(ctx, step)
-		covered := s.run(within)
-		cancel()
-		f := findingOf(s.pool, covered, *q)
+		p, covered := r.readStride(ctx, home.Shard, *q, step, proofs)
+		f := findingOf(p, covered, *q)
 		f.shards = []api.ShardAnswer{shardAnswer(home, covered)}
 		step = step.after(f, time.Since(began), r.LinkGrace())
 		if step.size() >= q.want || ctx.Err() != nil || !r.mayBeTooLong(ctx, home.Shard, covered) {
-			return s.pool, f
+			return p, f
 		}
 	}
 }
 
+// readStride makes one try, without a filter, in a stride's time.
+func (r *Reader) readStride(ctx context.Context, at shard.Shard, q quest, step stride, proofs bool) (*pool, coverage) {
+	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
+	s := r.scanFor(at, r.newPool(at, everything, q.low, q.high), q)
+	s.slack, s.proofs, s.giveUp = hot.PageSlack, proofs, r.stuckAt(time.Now())
+	ctx, cancel := r.patiently(ctx, step)
+	defer cancel()
+	return s.pool, s.run(ctx)
+}
+
 // mayBeTooLong tells a page that did not fit the link from a shard without a quorum, which fails an empty page too.
 func (r *Reader) mayBeTooLong(ctx context.Context, home shard.Shard, failed coverage) bool {
-	if failed.responded || !failed.listed {
-		return failed.responded
-	}
+	return failed.responded || failed.listed && r.givesEmptyPage(ctx, home)
+}
+
+func (r *Reader) givesEmptyPage(ctx context.Context, home shard.Shard) bool {
 	_, sure := r.Find(ctx, home, posting.FirstAt(1))
 	return sure
 }

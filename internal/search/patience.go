@@ -18,6 +18,8 @@ type stride struct{ less int }
 
 func (s stride) size() int { return api.MaxLimit - s.less }
 
+func (s stride) shorter() stride { return stride{api.MaxLimit - max(s.size()/4, 1)} }
+
 // grace is one more search's time for each halving of the page.
 func (s stride) grace() time.Duration {
 	return time.Duration(float64(Deadline) * math.Log2(api.MaxLimit/float64(s.size())))
@@ -32,7 +34,7 @@ func (s stride) after(f finding, took, linkGrace time.Duration) stride {
 	case f.sure() && took < (Deadline+linkGrace)/2:
 		size = min(2*size, api.MaxLimit)
 	case !f.sure() && answered && took >= stuckAfter: // a shorter page is no cure for silence, or for doubt
-		size = max(size/4, 1)
+		return s.shorter()
 	}
 	return stride{api.MaxLimit - size}
 }

@@ -123,3 +123,27 @@ func TestPurgesEndThoughEachPollOrdersAnother(t *testing.T) {
 		w.Expect("storm")
 	})
 }
+
+func TestAPurgeEndsAfterManyDeletesOnAPoorLink(t *testing.T) {
+	for name, before := range map[string]func(*World){
+		"tombstones": func(w *World) {
+			w.PublishAround(w.Peers[1:], Size(520, 4000), 20*time.Millisecond, func(i int) api.Draft {
+				return api.Draft{Text: "storm" + MarksFor(i)}
+			})
+			w.Purge(w.Peers[0], api.Purge{All: true})
+		},
+		"cutoffs": func(w *World) {
+			for range Size(100, 400) {
+				w.Purge(w.Peers[0], api.Purge{All: true})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onPoorLinks(t, func(t *testing.T, w *World, phone *Peer) {
+				before(w)
+				Must(phone.DeletePosts(w.Ctx, api.Purge{All: true}))
+				withinTenMinutes(t, "it has ended", func() bool { return len(Must(phone.Pending(w.Ctx))) == 0 })
+			})
+		})
+	}
+}
