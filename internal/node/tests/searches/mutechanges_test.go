@@ -279,7 +279,7 @@ func TestAListKeepsItsKeysIfItsNewPartIsHeldOrCancelled(t *testing.T) {
 		laptop := w.LaptopOf(phone)
 		mutePests(w, laptop, 3)
 		Must(laptop.PublishMutes(w.Ctx, "", true))
-		Must(0, phone.SetMuted(w.Ctx, pest(9), true))
+		mutePests(w, phone, 4) // so that its part replaces the laptop's
 		refuses.Store(true)
 		Must(phone.PublishMutes(w.Ctx, "", true))
 		w.BackUp(phone)() // which holds both writes
