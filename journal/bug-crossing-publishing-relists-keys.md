@@ -1,5 +1,7 @@
 # A publishing that crossed a withdrawal or an unmute put the keys back
 
+Its fix has been replaced by [batches](bug-copies-relist-unmuted-keys.md).
+
 **Found by** an independent test.
 
 **How it showed.** A phone added one key to a list of five while a laptop withdrew the list, or unmuted a key. Both were answered `saved`, and the laptop's keys stayed public, in 6 of 6 runs. Now in none.

@@ -10,6 +10,6 @@
 
 **Cost.** One more read for a shared secret, and two after any withdrawal. Older parts also go if their member had confirmed them, or cancelled their deletes.
 
-**What is left.** By reading, an unmute whose delete is pending on another device can still be copied back, and so can a withdrawal by an app's key.
+**What is left.** By reading, a withdrawal by an app's key can still be copied back. So could a pending unmute, until [batches](bug-copies-relist-unmuted-keys.md).
 
 **Test.** `TestAPublishingFinishesAWithdrawalThatIsPendingElsewhere`.

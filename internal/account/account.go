@@ -80,7 +80,13 @@ func (a *Account) Resume(reader *search.Reader, writing publish.Config) (*publis
 	}
 	writing.Signer, writing.Authors, writing.Shared = a.claimant, a.authors, a.mayBeElsewhere
 	writing.Barred, writing.FindProfile, writing.Find = a.purges.barred, a.findProfile, reader.Find
+	started := make(chan struct{}) // the publisher resumes its writes before it is returned
+	writing.SettleCopy = func(ctx context.Context, pending *posting.Record) error {
+		<-started
+		return a.settleCopy(ctx, pending)
+	}
 	a.publisher = publish.Start(writing)
+	close(started)
 	a.resumePurges()
 	return a.publisher, nil
 }

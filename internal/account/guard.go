@@ -49,8 +49,13 @@ func unlessStalled[T any](a *Account, request func() (T, error)) (reply T, err e
 
 // Publish returns once the post is saved, or after 2 s with a pending receipt.
 func (a *Account) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error) {
+	return a.publishAfter(ctx, draft, 0)
+}
+
+// publishAfter is Publish for a draft that is known to follow a withdrawal of its author's list.
+func (a *Account) publishAfter(ctx context.Context, draft api.Draft, withdrawn int64) (api.Receipt, error) {
 	ctx = publish.Asked(ctx)
-	return unlessStalled(a, func() (api.Receipt, error) { return a.publishDraft(ctx, draft) })
+	return unlessStalled(a, func() (api.Receipt, error) { return a.publishDraft(ctx, draft, withdrawn) })
 }
 
 // Delete removes a post from every shard. It works on any of the author's devices, and is safe to repeat.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/search"
 )
@@ -43,6 +44,11 @@ func (l *listChanges) find(id string) (*api.MuteListChange, error) {
 
 func (a *Account) takeListTurn(ctx context.Context, change *api.MuteListChange) (done func(), err error) {
 	return a.publisher.TakeTurn(ctx, "list "+change.Key)
+}
+
+// takeEditingTurn lasts from a change's first read to its last.
+func (a *Account) takeEditingTurn(ctx context.Context, change *api.MuteListChange) (done func(), err error) {
+	return a.publisher.TakeTurn(ctx, "list change "+change.Key)
 }
 
 // BeginMuteListChange fixes the keys of a change, and stops the identity's earlier one.
@@ -98,20 +104,20 @@ func inListChange[T any](
 
 // ChangeMuteList carries out a local identity's change, and reads its list with find.
 func (a *Account) ChangeMuteList(ctx context.Context, id string, find api.Searcher) (api.MuteListReceipt, error) {
-	done, err := a.publisher.TakeTurn(ctx, "list change "+id) // a retry may overtake its first request
-	if err != nil {
-		return api.MuteListReceipt{}, err
-	}
-	defer done()
 	change, err := a.listChanges.find(id)
 	if err != nil {
 		return api.MuteListReceipt{}, err
 	}
-	if err := a.finishWithdrawal(ctx, listWriter{a, change, find}); err != nil {
+	done, err := a.takeEditingTurn(ctx, change) // a retry may overtake its first request
+	if err != nil {
+		return api.MuteListReceipt{}, err
+	}
+	defer done()
+	if _, err := a.listChanges.find(id); err != nil {
 		return api.MuteListReceipt{}, err
 	}
 	noted := change.Public || a.noteWithdrawal(ctx, change) == nil
-	receipt, err := change.Make(ctx, listWriter{a, change, find})
+	receipt, err := change.Make(ctx, &listWriter{Account: a, change: change, search: find})
 	if err == nil && !noted {
 		return api.MuteListReceipt{}, errUnnoted
 	}
@@ -131,22 +137,26 @@ func (a *Account) noteWithdrawal(ctx context.Context, change *api.MuteListChange
 	return a.publisher.NoteWithdrawal(ctx, owner)
 }
 
-// finishWithdrawal comes before a publishing.
-func (a *Account) finishWithdrawal(ctx context.Context, w listWriter) error {
-	owner, _ := posting.ParseKey(w.change.Key) // this peer wrote it
-	if _, signs := a.keyring.byKey(owner); !signs || !w.change.Public || !a.publisher.Shared(owner) {
-		return nil
+// settleCopy works apart from the copy's own write, which ends ctx if it is deleted.
+func (a *Account) settleCopy(ctx context.Context, pending *posting.Record) error {
+	change := &api.MuteListChange{Key: pending.Author.String()}
+	done, err := a.takeEditingTurn(ctx, change)
+	if err != nil {
+		return err
 	}
-	recalls, whole := a.reader.RecallsBy(ctx, owner)
-	if !whole {
-		return api.Errorf(api.ErrUnavailable, "too few replicas answer to tell whether the list was withdrawn; try again")
+	settled := make(chan struct{})
+	if !a.chores.TryGo(func() {
+		defer close(settled)
+		defer done()
+		err = api.SettleMuteListCopy(a.ctx, &listWriter{Account: a, change: change, search: a.searchList}, pending)
+	}) {
+		done()
+		return api.ErrStopped
 	}
-	for _, recall := range recalls { // the latest comes first
-		if at := recall.ID.WithdrawnAt(); at > 0 {
-			return w.change.FinishWithdrawal(ctx, w, time.UnixMicro(at))
-		}
+	if !async.Await(ctx, settled) {
+		return ctx.Err()
 	}
-	return nil
+	return cmp.Or(ctx.Err(), err)
 }
 
 // noteDelisted keeps a change's unmutes out of the later ones, once all of its writes are saved or in the outbox.
@@ -202,29 +212,50 @@ type listWriter struct {
 	*Account
 	change *api.MuteListChange
 	search api.Searcher
+	// withdrawn is the time of the latest withdrawal that it has read of.
+	withdrawn int64
 }
 
-func (w listWriter) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
+// writeList makes one write. One that settles a copy belongs to no request, so no later change stops it.
+func writeList[T any](ctx context.Context, w *listWriter, write func(context.Context) (T, error)) (T, error) {
+	if w.change.ID == "" {
+		return write(ctx)
+	}
+	return inListChange(ctx, w.Account, w.change.ID, write)
+}
+
+func (w *listWriter) LastWithdrawal(ctx context.Context) (time.Time, error) {
+	owner, _ := posting.ParseKey(w.change.Key) // this peer wrote it
+	note, whole := w.publisher.LastWithdrawal(ctx, owner)
+	if !whole {
+		return time.Time{}, api.Errorf(api.ErrUnavailable,
+			"too few replicas answer to tell whether the list was withdrawn; try again")
+	}
+	w.withdrawn = note.WithdrawnAt()
+	return time.UnixMicro(w.withdrawn), nil
+}
+
+func (w *listWriter) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
 	return w.search(ctx, request)
 }
 
-func (w listWriter) Post(ctx context.Context, encodedID string) (api.Answer[api.Post], error) {
+func (w *listWriter) Post(ctx context.Context, encodedID string) (api.Answer[api.Post], error) {
 	id, _ := parseID(encodedID) // it is from a receipt
 	return w.reader.Post(ctx, id)
 }
 
-func (w listWriter) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error) {
+func (w *listWriter) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error) {
 	draft.As = w.change.Key
-	return inListChange(ctx, w.Account, w.change.ID, func(ctx context.Context) (api.Receipt, error) {
-		return w.Account.Publish(ctx, draft)
+	return writeList(ctx, w, func(ctx context.Context) (api.Receipt, error) {
+		return w.publishAfter(ctx, draft, w.withdrawn)
 	})
 }
 
-func (w listWriter) Delete(ctx context.Context, id, _ string) (api.State, error) {
+func (w *listWriter) Delete(ctx context.Context, id, _ string) (api.State, error) {
 	if _, err := w.keyring.keyOf(w.change.Key); err != nil { // as ErrNotFound, that would say that the part is gone
 		return "", api.Errorf(api.ErrInvalid, "this peer lacks the key's secret, so its app must make the change")
 	}
-	return inListChange(ctx, w.Account, w.change.ID, func(ctx context.Context) (api.State, error) {
+	return writeList(ctx, w, func(ctx context.Context) (api.State, error) {
 		return w.Account.Delete(ctx, id, w.change.Key)
 	})
 }

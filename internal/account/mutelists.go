@@ -53,11 +53,12 @@ func (a *Account) renewList(publisher posting.Key, keys keySet) {
 	})
 }
 
+func (a *Account) searchList(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
+	return a.reader.Posts(ctx, request, search.Me{Hides: a.Hides(request)})
+}
+
 func (a *Account) readList(ctx context.Context, publisher posting.Key) (keys keySet, err error) {
-	find := func(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
-		return a.reader.Posts(ctx, request, search.Me{Hides: a.Hides(request)})
-	}
-	parts, err := api.ReadMuteList(ctx, find, publisher.String())
+	parts, err := api.ReadMuteList(ctx, a.searchList, publisher.String())
 	for _, part := range parts {
 		keys = append(keys, part.Keys...)
 	}

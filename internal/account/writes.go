@@ -9,7 +9,7 @@ import (
 	"github.com/murmur-search/murmur/internal/publish"
 )
 
-func (a *Account) publishDraft(ctx context.Context, draft api.Draft) (api.Receipt, error) {
+func (a *Account) publishDraft(ctx context.Context, draft api.Draft, relists int64) (api.Receipt, error) {
 	author, release, err := a.keyring.holdOrMake(ctx, draft.As)
 	if err != nil {
 		return api.Receipt{}, err
@@ -21,6 +21,7 @@ func (a *Account) publishDraft(ctx context.Context, draft api.Draft) (api.Receip
 	}
 	origin := publish.Origin{
 		New: draft.Time.IsZero(), Dated: !draft.Time.IsZero(), RequestID: draft.RequestID, Imported: draft.Import != "",
+		Relists: relists,
 	}
 	if held, err := a.isHeldBack(ctx, author, post, draft, origin); held {
 		return bareReceipt(post.ID, api.Deleted), nil

@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
 )
@@ -63,8 +65,29 @@ type MuteListReceipt struct {
 type MuteListPart struct {
 	ID   string
 	Keys []posting.Key
-	// pending says that it is still in this peer's outbox, and withdrawn that a withdrawal or purge holds it there.
-	pending, withdrawn bool
+	// batch names the part that put its keys on the list, which is another if it is a copy.
+	batch  string
+	isCopy bool
+	// pending says that it is still in this peer's outbox, and unseen that it was found only there.
+	pending, unseen bool
+	// leaving says that its delete is in that outbox, and void that a withdrawal or purge has come after it.
+	leaving, void bool
+}
+
+func (p MuteListPart) isPending() bool                   { return p.pending }
+func (p MuteListPart) isLeaving() bool                   { return p.leaving }
+func (p MuteListPart) is(other MuteListPart) bool        { return p.ID == other.ID }
+func (p MuteListPart) isAmong(parts []MuteListPart) bool { return slices.ContainsFunc(parts, p.is) }
+
+func (p MuteListPart) draft() Draft {
+	draft := Draft{Labels: []string{MuteListLabel}}
+	if p.isCopy {
+		draft.Labels = append(draft.Labels, p.batch)
+	}
+	for _, key := range p.Keys {
+		draft.Payload = append(draft.Payload, key[:]...)
+	}
+	return draft
 }
 
 // IsMuteListPart reports whether a post belongs to its author's list.
@@ -72,8 +95,17 @@ func IsMuteListPart(text string, labels []string) bool {
 	return text == "" && slices.Contains(labels, MuteListLabel)
 }
 
-func partOf(id string, payload []byte) MuteListPart {
-	part := MuteListPart{ID: id}
+// IsMuteListCopy reports whether a part with these labels only keeps keys that another has put on the list.
+func IsMuteListCopy(labels []string) bool { return slices.ContainsFunc(labels, namesBatch) }
+
+func namesBatch(label string) bool { return strings.HasPrefix(label, batchPrefix) }
+
+func partOf(id string, labels []string, payload []byte) MuteListPart {
+	parsed, _ := posting.ParseID(id) // the peer wrote it
+	part := MuteListPart{ID: id, batch: batchOf(parsed)}
+	if i := slices.IndexFunc(labels, namesBatch); i >= 0 {
+		part.batch, part.isCopy = labels[i], true
+	}
 	for key := range slices.Chunk(payload, len(posting.Key{})) {
 		if len(key) == len(posting.Key{}) {
 			part.Keys = append(part.Keys, posting.Key(key))
@@ -93,7 +125,7 @@ func readParts(ctx context.Context, search Searcher, publisher string, enough in
 	posts, err := AllMatches(ctx, search, MuteListLabel+" from:"+publisher, enough, errListUnread)
 	for _, post := range posts {
 		if IsMuteListPart(post.Text, post.Labels) {
-			parts = append(parts, partOf(post.ID, post.Payload))
+			parts = append(parts, partOf(post.ID, post.Labels, post.Payload))
 		}
 	}
 	return parts, err
@@ -155,6 +187,9 @@ func (s *signing) MakeMuteListChange(ctx context.Context, change *MuteListChange
 	}
 	return receipt, err
 }
+
+// LastWithdrawal knows of none, since a peer can sign no note for an app.
+func (s *signing) LastWithdrawal(context.Context) (time.Time, error) { return time.Time{}, nil }
 
 func (s *signing) SetMuted(ctx context.Context, key string, muted bool) error {
 	return s.SetMutedAs(ctx, "", key, muted)

@@ -107,3 +107,9 @@ func (p *Publisher) secretOf(author posting.Key) (posting.Signer, bool) {
 	signer, ok := p.Signer(author)
 	return signer, ok && signer.For == nil
 }
+
+// sharedSecretOf is secretOf for a secret that other devices have too. Only such devices leave each other notes.
+func (p *Publisher) sharedSecretOf(author posting.Key) (posting.Signer, bool) {
+	signer, ok := p.secretOf(author)
+	return signer, ok && p.Shared(author)
+}

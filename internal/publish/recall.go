@@ -39,9 +39,9 @@ func (j *job) needsEarlyRecall() bool {
 	if j.subject.Kind != posting.Tombstone || id.IsCutoff() || j.recalledEarly || j.isDuty() || j.knowsTerms() {
 		return false
 	}
-	_, signs := j.secretOf(j.subject.Author)
+	_, shared := j.sharedSecretOf(j.subject.Author)
 	ahead := j.Clock.Confirmed() && id.Time().After(j.Verifier.Now().Add(posting.ClockSlack))
-	return signs && ahead && j.inOutbox.Load() && j.Shared(j.subject.Author)
+	return shared && ahead && j.inOutbox.Load()
 }
 
 func (j *job) recallEarly() error {
