@@ -12,6 +12,6 @@
 
 **Cost.** One more file to copy, and one more request for each username of a query. Its answer is kept for 10 s.
 
-**What is left.** A gateway that hides a profile defeats `-from:@name`, since that reads like a key without one. Of the false results that the peer's own test cases give as exclusions, it rejects 86%: it has no rules for hosts and links. A required word outside the Latin alphabet may be part of a longer one: `TestKnownBugTheJavaScriptModuleTakesPartOfAWordOutsideTheLatinAlphabet`.
+**What is left.** A gateway that hides a profile defeats `-from:@name`, since that reads like a key without one. Hosts, links and parts of words were [fixed later](bug-module-takes-parts-of-words.md).
 
 **Test.** `TestTheJavaScriptModuleTakesNoUsernameOnTrust`, `TestTheJavaScriptModuleChecksExclusionsOrderAndSignsInAnyScript`, `TestTheJavaScriptModuleExcludesNoMoreThanAPeer`, and a lying gateway in `js/murmur.test.mjs`.

@@ -1,11 +1,12 @@
 // Tells a result that cannot match its query. A peer also finds other spellings of a word, so these rules are looser:
 // whatever a peer finds must pass. docs/gateway.md says what they let through.
 import { maybe, no, parseQuery, signOf, yes } from "./query.mjs";
-import { fold, read, respell, surelyHas } from "./words.mjs";
+import { fold, hasWhole, read, respell, surelyHas, wordsIn } from "./words.mjs";
 
 /** @typedef {{author: string, time: string, text: string, labels: string[]}} Content */
 /** @typedef {Map<string, {keys: string[], areAll: boolean}>} Bearers by folded username */
-/** @typedef {{letters: string, reading: import("./words.mjs").Reading, bearers: Bearers, isNegated?: boolean}} Facts */
+/** @typedef {import("./words.mjs").Reading} Reading */
+/** @typedef {{letters: string, reading: Reading, spaced: Set<string>, bearers: Bearers, isNegated?: boolean}} Facts */
 /** @typedef {(post: Content & Facts) => number} Test gives no, maybe or yes */
 
 /** A word may end in either of two Arabic letters. */
@@ -45,7 +46,7 @@ function wordsOf(typed) {
     .replace(/^\W*www\./i, "")
     .replace(/(?<=\..*)[/?].*/, "");
   return core
-    .split(/[\s\p{Cc}",،、。፡—]|(\p{Extended_Pictographic})/u)
+    .split(/[\s\p{Cc}",،、。፡—]|(\p{Extended_Pictographic}|(?:(?=\p{L})\p{Script=Arabic})+)/u)
     .filter(Boolean)
     .map(patternOf);
 }
@@ -78,8 +79,9 @@ function hasWords(typed) {
   const isOneClause = !(isQuoted ? /"/ : /[ "]/).test(wanted.folded);
   /** @param {string} text */
   const hasTag = (text) => text.split(/[#＃﹟]/).some((rest, i) => i > 0 && plain(rest).startsWith(joined));
-  return ({ text, letters, reading }) => {
-    if (!words.every((pattern) => pattern.test(letters)) || (isTag && !hasTag(text))) return no;
+  const isWholeIn = hasWhole(typed);
+  return ({ text, letters, reading, spaced }) => {
+    if (!words.every((pattern) => pattern.test(letters)) || !isWholeIn(spaced) || (isTag && !hasTag(text))) return no;
     const isInOrder = mayBeAGap.test(text) || withoutPrefixLetters(letters).includes(withoutPrefixLetters(joined));
     if (isPhrase && !isInOrder) return no;
     if (signedWord.test(wanted.folded) && !reading.folded.replaceAll("'", "").includes(wanted.folded)) return no;
@@ -106,7 +108,7 @@ function hasLabel(label) {
 }
 
 /** A peer reads a piece once more when it is folded, and these can then make syntax. */
-const mayHideSyntax = /^[-"].*(?<!")$|^-|\u200b/;
+const mayHideSyntax = /^[-"].*(?<!")$|^-|\u200b|^[#@]?ـ/;
 
 /** @type {(typed: string, me: string | undefined, names: Set<string>) => Test} */
 function testOf(typed, me, names) {
@@ -157,8 +159,10 @@ export function matcher(query, me) {
   const names = new Set();
   const test = parseQuery(query, (typed) => testOf(typed, me, names));
   /** @type {(post: Content, bearers?: Bearers) => boolean} */
-  const matches = (post, bearers = new Map()) =>
-    test({ ...post, letters: lettersOf(post.text), reading: read(post.text), bearers }) !== no;
+  const matches = (post, bearers = new Map()) => {
+    const { text } = post;
+    return test({ ...post, letters: lettersOf(text), reading: read(text), spaced: wordsIn(text), bearers }) !== no;
+  };
   return Object.assign(matches, { names: [...names] });
 }
 

@@ -188,9 +188,68 @@ func TestTheJavaScriptModuleExcludesNoMoreThanAPeer(t *testing.T) {
 	t.Logf("it rejects %.3f of the false results", v.checkInModule(t))
 }
 
-// The module has no list of a word's other spellings, so it cannot tell what is none of them.
-func TestKnownBugTheJavaScriptModuleTakesPartOfAWordOutsideTheLatinAlphabet(t *testing.T) {
-	caught := verdicts{{Query: "كتب", Text: "مكتبة"}}.checkInModule(t)
+func TestTheJavaScriptModuleTakesNoPartOfAWordInAnySpacedScript(t *testing.T) {
+	var v verdicts
+	words := strings.Fields("كتب مكتبة مكتبه الكتب والكتب وكتب بكتب للكتب له الله " +
+		"кот котёл скот σεισμός σεισ שלום לום भूकंप कंप")
+	for _, query := range words {
+		for _, post := range words {
+			v.add(query, "storm "+post, 1)
+		}
+	}
+	if caught := v.checkInModule(t); caught != 1 {
+		t.Errorf("it rejects %.3f of the false results", caught)
+	}
+}
+
+func TestTheJavaScriptModulePassesTheOtherSpellingsOfAnyScript(t *testing.T) {
+	var v verdicts
+	r := rand.New(rand.NewPCG(1, 2))
+	soup := strings.Split("كتب|كتب|خان|ال|و|ب|لل|ة|ه|ى|ي|м|я|n|t|1|200|'|’|\u200c|\u200c|\u200b|\u064e|"+
+		"ـ|ﷺ|﷼|㎞|²|Ⅳ|™|雨|น้|"+
+		`#|@|_|-|.|,|"|a.org/|?utm_a=| | | `, "|")
+	for range 6000 {
+		pieces := make([]string, 1+r.IntN(7))
+		for i := range pieces {
+			pieces[i] = soup[r.IntN(len(soup))]
+		}
+		one := strings.Join(pieces, "")
+		pieces[r.IntN(len(pieces))] = []string{"", " ", soup[r.IntN(len(soup))]}[r.IntN(3)]
+		v.add(one, strings.Join(pieces, ""), 1)
+		v.add(strings.Join(pieces, ""), one, 1)
+	}
+	slices.DeleteFunc(v, func(c verdict) bool { return !c.matches }).checkInModule(t)
+}
+
+func TestTheJavaScriptModuleExcludesLinksAndMentionsAsAPeerDoes(t *testing.T) {
+	var v verdicts
+	r := rand.New(rand.NewPCG(1, 2))
+	soup := strings.Split("ana|ana|ana|c|org|.org|.js|.de|www.|https://|1|雨|я|@|@|#|$|+|.|-|_|/|(|!|?|'", "|")
+	stir := func(count int) (s string) {
+		for range count {
+			s += soup[r.IntN(len(soup))]
+		}
+		return s
+	}
+	for range 3000 {
+		excluded := stir(1 + r.IntN(4))
+		if strings.ContainsAny(excluded, "acos") {
+			v.add(`storm -"`+excluded+`"`, "storm "+stir(r.IntN(4))+excluded+stir(r.IntN(4)), 1)
+			v.add(`storm -"`+excluded+`"`, "storm "+strings.Replace(excluded, stir(1), " ", 1)+stir(r.IntN(2)), 1)
+		}
+	}
+	if caught := v.checkInModule(t); caught != 1 {
+		t.Errorf("it rejects %.4f of the false results", caught)
+	}
+}
+
+// The module lacks the spellings of numbers and of kana, and so does not cut a required word of those as a peer does.
+func TestKnownBugTheJavaScriptModuleTakesPartOfANumberOrASyllable(t *testing.T) {
+	var v verdicts
+	for query, post := range map[string]string{"200": "12000", "web": "web3", "ป": "ไป"} {
+		v.add(query, post, 1)
+	}
+	caught := v.checkInModule(t)
 	knownbug.Always(t, func() error {
 		if caught < 1 {
 			return errors.New("a longer word passes")
