@@ -483,6 +483,8 @@ paths:
                   public: {type: boolean}
                   muted: {type: array, items: {type: string}, description: The keys that go on the list}
                   unmuted: {type: array, items: {type: string}, description: The keys that come off}
+                  note: {type: string, description: "For a withdrawal by an app that holds the key: an id that it deletes first, to tell its other devices"}
+                  withdrawn: {type: string, format: date-time, description: "For a publishing by such an app: the time of the last withdrawal, if any"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/mute-list-changes/{id}:

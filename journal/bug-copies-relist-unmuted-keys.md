@@ -16,12 +16,12 @@ That replaced the step that finished a withdrawal before a publishing, the 409 o
 **Not chosen,** by reading.
 
 - Only ceasing to copy for an addition. Both known cases pass, but two unmutes from one part still undo each other.
-- A note for each unmute. A device that goes offline in the middle of its change cannot leave one, and an app cannot sign it.
+- A note for each unmute. A device that goes offline in the middle of its change cannot leave one.
 - One key a post, which needs no copies but sixteen times the rate.
 
 **Cost.** Each part that loses keys takes a post, even if none are left, and new keys go in another. Each device can have a part with room, so a publishing that would make more than 512 parts is refused. With a shared secret, each read of the list in a publishing also reads the notes, and a pending copy reads the whole list twice.
 
-**What is left.** A peer cannot sign for an app, so an app's pending copy can show a key until any device next publishes. A device of an earlier release still makes copies that name no batch.
+**What is left.** A peer cannot sign for an app, so an app's pending copy can show a key until any device next publishes: `TestKnownBugAnAppsPendingUnmuteAndACrossingOneUndoEachOther`. No signed record has only the right keys there, so holding the copy would not help. A device of an earlier release still makes copies that name no batch.
 By reading, a late copy stays if it is already on its way when its batch is cleared away, by an addition on a device that has muted all that is left of it. It must also be pending, or meet a second late one.
 
 **Tests.** `TestAPendingUnmuteAndAnotherDevicesChangeBothLast`, `TestTwoPublishingsThatCrossAWithdrawalListNoKeyAgain` and its kin, and `TestChangesOfAListThatCrossLeakNoKeyAndLoseNone`.

@@ -10,6 +10,6 @@
 
 **Cost.** One more read for a shared secret, and two after any withdrawal. Older parts also go if their member had confirmed them, or cancelled their deletes.
 
-**What is left.** By reading, a withdrawal by an app's key can still be copied back. So could a pending unmute, until [batches](bug-copies-relist-unmuted-keys.md).
+**What it left.** [A pending unmute](bug-copies-relist-unmuted-keys.md) could still be copied back, and so could [a withdrawal by an app's key](bug-apps-withdrawal-misses-pending-parts.md).
 
 **Test.** `TestAPublishingFinishesAWithdrawalThatIsPendingElsewhere`.

@@ -12,6 +12,6 @@
 
 **Cost.** If the secret is shared, a withdrawal takes one more write, and ends with a 503 if that fails. A pending part takes two more reads, and waits while the recalls are flagged.
 
-**What is left.** An app's key, for which the peer can sign no note, and devices of earlier releases. Two publishings that cross a withdrawal within their own requests.
+**What is left.** Devices of earlier releases. [An app's key](bug-apps-withdrawal-misses-pending-parts.md) and [two publishings that cross a withdrawal](bug-copies-relist-unmuted-keys.md) were fixed later.
 
 **Test.** `TestAWithdrawalHoldsThePartsThatArePendingElsewhere`.

@@ -31,6 +31,13 @@ func (l *listChanges) set(owner posting.Key, change *api.MuteListChange) {
 	l.latest[owner] = change
 }
 
+// of returns a key's latest change, or an empty one.
+func (l *listChanges) of(owner posting.Key) *api.MuteListChange {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return cmp.Or(l.latest[owner], &api.MuteListChange{})
+}
+
 func (l *listChanges) find(id string) (*api.MuteListChange, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -74,6 +81,11 @@ func (a *Account) beginListChange(ctx context.Context, as string, public bool) (
 		owner = made.Key()
 	}
 	change.Key = owner.String()
+	if _, here := a.keyring.byKey(owner); !here && owner != (posting.Key{}) {
+		if err := a.informApp(ctx, owner, change); err != nil {
+			return nil, err
+		}
+	}
 	done, err := a.takeListTurn(ctx, change)
 	if err != nil {
 		return nil, err
@@ -81,6 +93,29 @@ func (a *Account) beginListChange(ctx context.Context, as string, public bool) (
 	defer done()
 	a.listChanges.set(owner, new(*change))
 	return change, nil
+}
+
+// informApp gives a change what its app needs in order to leave the note of a withdrawal, or to go by the last one.
+func (a *Account) informApp(ctx context.Context, owner posting.Key, change *api.MuteListChange) (err error) {
+	switch {
+	case change.Public:
+		change.Withdrawn, err = a.lastWithdrawal(ctx, owner)
+	case a.clock.Confirmed():
+		change.Note = posting.WithdrawalID(owner, a.clock.Now()).String()
+	default:
+		err = errTimeUnheard
+	}
+	return err
+}
+
+func (a *Account) lastWithdrawal(ctx context.Context, owner posting.Key) (at time.Time, _ error) {
+	note, whole := a.publisher.LastWithdrawal(ctx, owner)
+	if !whole {
+		return at, api.Errorf(api.ErrUnavailable, "too few replicas answer to tell whether the list was withdrawn; try again")
+	} else if note.WithdrawnAt() > 0 {
+		at = time.UnixMicro(note.WithdrawnAt()).UTC()
+	}
+	return at, nil
 }
 
 // inListChange makes one write of a change, unless that has been stopped.
@@ -119,16 +154,13 @@ func (a *Account) ChangeMuteList(ctx context.Context, id string, find api.Search
 	noted := change.Public || a.noteWithdrawal(ctx, change) == nil
 	receipt, err := change.Make(ctx, &listWriter{Account: a, change: change, search: find})
 	if err == nil && !noted {
-		return api.MuteListReceipt{}, errUnnoted
+		return api.MuteListReceipt{}, api.ErrWithdrawalUnnoted
 	}
 	if err == nil && len(change.Unmuted) > 0 {
 		a.noteDelisted(change)
 	}
 	return receipt, err
 }
-
-var errUnnoted = api.Errorf(api.ErrUnavailable,
-	"the list's posts are being deleted, but the identity's other devices could not be told; withdraw it again")
 
 func (a *Account) noteWithdrawal(ctx context.Context, change *api.MuteListChange) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*(search.Deadline+a.reader.LinkGrace()))
@@ -213,7 +245,7 @@ type listWriter struct {
 	change *api.MuteListChange
 	search api.Searcher
 	// withdrawn is the time of the latest withdrawal that it has read of.
-	withdrawn int64
+	withdrawn time.Time
 }
 
 // writeList makes one write. One that settles a copy belongs to no request, so no later change stops it.
@@ -224,15 +256,10 @@ func writeList[T any](ctx context.Context, w *listWriter, write func(context.Con
 	return inListChange(ctx, w.Account, w.change.ID, write)
 }
 
-func (w *listWriter) LastWithdrawal(ctx context.Context) (time.Time, error) {
+func (w *listWriter) LastWithdrawal(ctx context.Context) (_ time.Time, err error) {
 	owner, _ := posting.ParseKey(w.change.Key) // this peer wrote it
-	note, whole := w.publisher.LastWithdrawal(ctx, owner)
-	if !whole {
-		return time.Time{}, api.Errorf(api.ErrUnavailable,
-			"too few replicas answer to tell whether the list was withdrawn; try again")
-	}
-	w.withdrawn = note.WithdrawnAt()
-	return time.UnixMicro(w.withdrawn), nil
+	w.withdrawn, err = w.lastWithdrawal(ctx, owner)
+	return w.withdrawn, err
 }
 
 func (w *listWriter) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
@@ -247,7 +274,7 @@ func (w *listWriter) Post(ctx context.Context, encodedID string) (api.Answer[api
 func (w *listWriter) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error) {
 	draft.As = w.change.Key
 	return writeList(ctx, w, func(ctx context.Context) (api.Receipt, error) {
-		return w.publishAfter(ctx, draft, w.withdrawn)
+		return w.publishAfter(ctx, draft, int64(posting.OrderAt(w.withdrawn)))
 	})
 }
 

@@ -20,6 +20,10 @@ type MuteListChange struct {
 	// Muted go on the list, and Unmuted come off. Its other keys stay, unless it is withdrawn.
 	Muted   []string `json:"muted,omitempty"`
 	Unmuted []string `json:"unmuted,omitempty"`
+	// Note and Withdrawn are for an app that holds the key. Before it withdraws the list it deletes the ID in Note, which
+	// tells its other devices. Withdrawn is when that was last done, and all that was listed before is to go.
+	Note      string    `json:"note,omitempty"`
+	Withdrawn time.Time `json:"withdrawn,omitzero"`
 
 	// listed are those of Muted that it has found on the list or posted.
 	listed []posting.Key

@@ -119,6 +119,10 @@ func ReadMuteList(ctx context.Context, search Searcher, publisher string) ([]Mut
 	return readParts(ctx, search, publisher, maxParts)
 }
 
+// ErrWithdrawalUnnoted ends a withdrawal whose note was not saved.
+var ErrWithdrawalUnnoted = Errorf(ErrUnavailable,
+	"the list's posts are being deleted, but the identity's other devices could not be told; withdraw it again")
+
 var errListUnread = Errorf(ErrUnavailable, "too few replicas answer to read the list of mutes; try again")
 
 func readParts(ctx context.Context, search Searcher, publisher string, enough int) (parts []MuteListPart, err error) {
@@ -179,8 +183,15 @@ func (s *signing) MakeMuteListChange(ctx context.Context, change *MuteListChange
 		return MuteListReceipt{}, errOwnKey
 	}
 	within := *s
-	within.muteListChange = change.ID
+	within.muteListChange = *change
+	var unnoted error
+	if change.Note != "" {
+		_, unnoted = within.Delete(ctx, change.Note, "")
+	}
 	receipt, err := change.Make(ctx, &within)
+	if err == nil && unnoted != nil {
+		return MuteListReceipt{}, ErrWithdrawalUnnoted
+	}
 	if err == nil && len(change.Unmuted) > 0 {
 		// The peer finds nothing left to write, and notes the unmutes as published. If not, the next change has them too.
 		_, _ = s.Peer.MakeMuteListChange(ctx, change)
@@ -188,8 +199,9 @@ func (s *signing) MakeMuteListChange(ctx context.Context, change *MuteListChange
 	return receipt, err
 }
 
-// LastWithdrawal knows of none, since a peer can sign no note for an app.
-func (s *signing) LastWithdrawal(context.Context) (time.Time, error) { return time.Time{}, nil }
+func (s *signing) LastWithdrawal(context.Context) (time.Time, error) {
+	return s.muteListChange.Withdrawn, nil
+}
 
 func (s *signing) SetMuted(ctx context.Context, key string, muted bool) error {
 	return s.SetMutedAs(ctx, "", key, muted)

@@ -60,7 +60,7 @@ type signing struct {
 	signer crypto.Signer
 	key    string
 	// muteListChange is that of all its writes.
-	muteListChange string
+	muteListChange MuteListChange
 }
 
 var errOwnKey = Errorf(ErrInvalid, "with a key of your own there is no other identity, and no secret on the peer")
@@ -142,6 +142,6 @@ func (s *signing) signAndSubmit(ctx context.Context, prepared Prepared) (Outcome
 		}
 		prepared.Signatures = append(prepared.Signatures, signature)
 	}
-	prepared.MuteListChange = s.muteListChange
+	prepared.MuteListChange = s.muteListChange.ID
 	return s.Submit(ctx, prepared)
 }

@@ -28,7 +28,7 @@ func (p *Publisher) NoteWithdrawal(ctx context.Context, author posting.Key) erro
 
 // LastWithdrawal returns the ID of the latest such note, or the zero ID. whole says that there is no later one.
 func (p *Publisher) LastWithdrawal(ctx context.Context, author posting.Key) (note posting.ID, whole bool) {
-	if _, shared := p.sharedSecretOf(author); !shared {
+	if !p.Shared(author) {
 		return note, true
 	}
 	recalls, whole := p.Recalls(ctx, author)

@@ -2,11 +2,10 @@ package searches_test
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
-	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -27,26 +26,26 @@ func cutOffAtTheGate(w *World) *atomic.Pointer[Peer] {
 	return &cutOff
 }
 
-func TestKnownBugAnAppsWithdrawalMissesAPartThatIsPendingElsewhere(t *testing.T) {
+// Each copy has the key that the other lacks, and no peer can sign a third.
+func TestKnownBugAnAppsPendingUnmuteAndACrossingOneUndoEachOther(t *testing.T) {
 	InWorld(t, 6, 100, func(t *testing.T, w *World) {
 		cutOff := cutOffAtTheGate(w)
-		phone, laptop := w.Phone(), w.Phone()
-		app := App(phone)
-		mutePests(w, app, 1)
+		phone, laptop := w.Phone(), App(w.Phone())
+		publishAs(w, App(phone), true, 0, 1, 2)
 		cutOff.Store(phone)
-		if state := Must(app.PublishMutes(w.Ctx, "", true)).State; state != api.Pending {
-			t.Fatalf("the list is %s", state)
-		}
+		publishAs(w, App(phone), false, 0)
 		cutOff.Store(nil)
-		time.Sleep(time.Minute)
-		withdrawal := Must(App(laptop).PublishMutes(w.Ctx, "", false))
+		publishAs(w, laptop, false, 1)
 		Offline(phone, false)
-		time.Sleep(time.Minute)
+		w.Drain(phone)
 		knownbug.Always(t, func() error {
-			if withdrawal.State == api.Saved && len(publicMutes(w, app)) > 0 {
-				return errors.New("a key has become public after its list's withdrawal was saved")
+			if !slices.Equal(publicMutes(w, laptop), []string{pest(2)}) {
+				return errors.New("unmuted keys are public")
 			}
 			return nil
 		})
+		if publishAs(w, laptop, true); !slices.Equal(publicMutes(w, laptop), []string{pest(2)}) {
+			t.Error("the next publishing has not taken them off")
+		}
 	})
 }

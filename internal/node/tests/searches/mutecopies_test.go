@@ -129,3 +129,29 @@ func TestASecondUnmuteWhileAPartIsPendingKeepsTheOtherKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAppsWithdrawalHoldsOnlyThePartsThatWerePendingBeforeIt(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		cutOff := cutOffAtTheGate(w)
+		phone, laptop := w.Phone(), App(w.Phone())
+		publishAround := func(meanwhile func()) (public int) {
+			cutOff.Store(phone)
+			if state := publishAs(w, App(phone), true, 0); state != api.Pending {
+				t.Fatalf("the list is %s", state)
+			}
+			cutOff.Store(nil)
+			time.Sleep(time.Minute)
+			meanwhile()
+			Offline(phone, false)
+			time.Sleep(time.Minute)
+			return len(publicMutes(w, laptop))
+		}
+		withdraw := func() { Must(laptop.PublishMutes(w.Ctx, "", false)) }
+		if publishAround(withdraw) > 0 {
+			t.Error("a key has become public after its list's withdrawal")
+		}
+		if withdraw(); publishAround(func() {}) != 1 {
+			t.Error("a key that was published just after a withdrawal is not public")
+		}
+	})
+}
