@@ -22,6 +22,6 @@ That replaced the step that finished a withdrawal before a publishing, the 409 o
 **Cost.** Each part that loses keys takes a post, even if none are left, and new keys go in another. Each device can have a part with room, so a publishing that would make more than 512 parts is refused. With a shared secret, each read of the list in a publishing also reads the notes, and a pending copy reads the whole list twice.
 
 **What is left.** A peer cannot sign for an app, so an app's pending copy can show a key until any device next publishes: `TestKnownBugAnAppsPendingUnmuteAndACrossingOneUndoEachOther`. No signed record has only the right keys there, so holding the copy would not help. A device of an earlier release still makes copies that name no batch.
-By reading, a late copy stays if it is already on its way when its batch is cleared away, by an addition on a device that has muted all that is left of it. It must also be pending, or meet a second late one.
+A late copy stays if it is already on its way when its batch is cleared away, by an addition on a device that has muted all that is left of it. It must also be pending, or meet a second late one: `TestKnownBugACopyThatIsOnItsWayOutlivesItsBatch`. To delete a copy that shows alone would lose its keys after a restore of the folder, whose original may have deleted the old part.
 
 **Tests.** `TestAPendingUnmuteAndAnotherDevicesChangeBothLast`, `TestTwoPublishingsThatCrossAWithdrawalListNoKeyAgain` and its kin, and `TestChangesOfAListThatCrossLeakNoKeyAndLoseNone`.

@@ -204,23 +204,57 @@ func (a *Account) noteDelisted(change *api.MuteListChange) {
 	})
 }
 
-// cancelReplacedParts comes before a pending write is cancelled. If that is a part of a list, the deletes that wait for
-// it go too, or they would take keys that were to stay.
-func (a *Account) cancelReplacedParts(ctx context.Context, pendingID string) error {
-	writes, err := a.publisher.Pending()
+// cancelledWith returns the IDs of the pending writes of a list that must be cancelled before one, and after it.
+// The deletes that wait for a new part would take keys that were to stay. A copy would make its batch's deletes again.
+func cancelledWith(id string, writes []api.PendingWrite) (deletes, copies []string) {
 	writes = slices.DeleteFunc(writes, func(w api.PendingWrite) bool {
 		return !w.Cancellable || !api.IsMuteListPart(w.Text, w.Labels)
 	})
-	at := slices.IndexFunc(writes, func(w api.PendingWrite) bool { return w.ID == pendingID && w.Kind == api.PostWrite })
+	at := slices.IndexFunc(writes, func(w api.PendingWrite) bool { return w.ID == id })
 	if at < 0 {
-		return err
+		return nil, nil
+	}
+	asked, staying := writes[at], map[string]bool{}
+	waits := func(w api.PendingWrite) bool {
+		return asked.Kind == api.PostWrite && w.Key == asked.Key &&
+			(!w.Since.Before(asked.Since) || api.MuteListBatchOf(w) == api.MuteListBatchOf(asked))
 	}
 	for _, w := range writes {
-		if w.Kind == api.DeleteWrite && w.Key == writes[at].Key && !w.Since.Before(writes[at].Since) && err == nil {
-			_, err = a.cancel(ctx, w.ID)
+		if w.Kind == api.DeleteWrite && (w.ID == id || waits(w)) {
+			staying[api.MuteListBatchOf(w)] = true
 		}
 	}
-	return err
+	for _, w := range writes {
+		switch {
+		case w.ID == id || !staying[api.MuteListBatchOf(w)]:
+		case w.Kind == api.DeleteWrite:
+			deletes = append(deletes, w.ID)
+		case api.IsMuteListCopy(w.Labels):
+			copies = append(copies, w.ID)
+		}
+	}
+	return deletes, copies
+}
+
+// cancelWrite takes a write out of the outbox, with any of a list that depend on it.
+func (a *Account) cancelWrite(ctx context.Context, id string) (state api.State, err error) {
+	writes, err := a.publisher.Pending()
+	if err != nil {
+		return "", err
+	}
+	deletes, copies := cancelledWith(id, writes)
+	for _, next := range append(deletes, id) {
+		if err := a.reviveUnmutes(next); err != nil {
+			return "", err
+		}
+		if state, err = a.publisher.Cancel(ctx, next); err != nil {
+			return "", err
+		}
+	}
+	for _, next := range copies {
+		_, _ = a.publisher.Cancel(ctx, next) // or it stays listed as pending
+	}
+	return state, nil
 }
 
 // reviveUnmutes comes before a pending write is cancelled. If that may delete a part, the list keeps keys that were

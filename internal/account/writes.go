@@ -78,13 +78,7 @@ func (a *Account) cancel(ctx context.Context, id string) (api.State, error) {
 	} else if found {
 		return api.Cancelled, nil
 	}
-	if err := a.cancelReplacedParts(ctx, id); err != nil {
-		return "", err
-	}
-	if err := a.reviveUnmutes(id); err != nil {
-		return "", err
-	}
-	return a.publisher.Cancel(ctx, id)
+	return a.cancelWrite(ctx, id)
 }
 
 func (a *Account) confirm(ctx context.Context, id string) (api.State, error) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
@@ -311,7 +310,7 @@ func ownParts(ctx context.Context, writer ListWriter, key string) (parts []MuteL
 	}
 	parts, err = readParts(ctx, writer.Search, key, math.MaxInt)
 	for _, write := range writes {
-		part := partOf(strings.TrimSuffix(write.ID, RestoredSuffix), write.Labels, write.Payload)
+		part := pendingPart(write)
 		shown := slices.IndexFunc(parts, part.is)
 		switch ofList := shown >= 0 || write.Key == key && IsMuteListPart(write.Text, write.Labels); {
 		case ofList && write.Kind == PostWrite:

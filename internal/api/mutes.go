@@ -98,6 +98,13 @@ func IsMuteListPart(text string, labels []string) bool {
 // IsMuteListCopy reports whether a part with these labels only keeps keys that another has put on the list.
 func IsMuteListCopy(labels []string) bool { return slices.ContainsFunc(labels, namesBatch) }
 
+// MuteListBatchOf names the batch of the part that a write posts or deletes.
+func MuteListBatchOf(write PendingWrite) string { return pendingPart(write).batch }
+
+func pendingPart(write PendingWrite) MuteListPart {
+	return partOf(strings.TrimSuffix(write.ID, RestoredSuffix), write.Labels, write.Payload)
+}
+
 func namesBatch(label string) bool { return strings.HasPrefix(label, batchPrefix) }
 
 func partOf(id string, labels []string, payload []byte) MuteListPart {

@@ -1,10 +1,12 @@
 package searches_test
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
@@ -47,5 +49,41 @@ func TestKnownBugAnAppsPendingUnmuteAndACrossingOneUndoEachOther(t *testing.T) {
 		if publishAs(w, laptop, true); !slices.Equal(publicMutes(w, laptop), []string{pest(2)}) {
 			t.Error("the next publishing has not taken them off")
 		}
+	})
+}
+
+// The phone finds its copy alone in its batch, as it would if a snapshot of it had already deleted the old part.
+func TestKnownBugACopyThatIsOnItsWayOutlivesItsBatch(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		var cutOff atomic.Pointer[Peer]
+		arrive := make(chan struct{})
+		w.InterceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
+			write, _ := request.(wire.Request[wire.Write])
+			if device := cutOff.Load(); device != nil && bytes.Contains(write.Body.Record, []byte("has:of-")) {
+				Offline(device, true)
+				<-arrive
+			}
+			return next()
+		})
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		publishAs(w, laptop, true, 0, 1, 2)
+		cutOff.Store(phone)
+		time.AfterFunc(time.Second, func() {
+			cutOff.Store(nil)
+			publishAs(w, laptop, true, 3)
+			publishAs(w, laptop, false, 1)
+			close(arrive)
+		})
+		publishAs(w, phone, false, 0)
+		time.Sleep(Due)
+		Offline(phone, false)
+		w.Drain(phone)
+		knownbug.Always(t, func() error {
+			if slices.Contains(publicMutes(w, laptop), pest(1)) {
+				return errors.New("an unmuted key is public")
+			}
+			return nil
+		})
 	})
 }

@@ -155,3 +155,22 @@ func TestAnAppsWithdrawalHoldsOnlyThePartsThatWerePendingBeforeIt(t *testing.T) 
 		}
 	})
 }
+
+func TestNoPendingCopyRemakesADeleteThatWasCancelled(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		refuses := withoutNewPosts(w)
+		for _, c := range []struct{ cancelled, want int }{{0, 20}, {2, 19}} { // a copy, and a delete
+			phone := w.Phone()
+			w.LaptopOf(phone)
+			mutePests(w, phone, 20)
+			publishAs(w, phone, true)
+			refuses.Store(true)
+			publishAs(w, phone, false, 0, 19)
+			Must(phone.Cancel(w.Ctx, Must(phone.Pending(w.Ctx))[c.cancelled].ID))
+			refuses.Store(false)
+			if w.Drain(phone); len(publicMutes(w, phone)) != c.want {
+				t.Errorf("%d keys are listed, want %d", len(publicMutes(w, phone)), c.want)
+			}
+		}
+	})
+}
