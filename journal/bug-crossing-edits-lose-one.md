@@ -16,6 +16,6 @@ An edit that was sent and then met an outage or a restart used to give way in si
 
 **Cost.** One more write when edits cross. The wire is unchanged.
 
-**What is left.** No peer can sign the third version for an app's key. Nor is the third signed if the device that was shown the other version crashes at that moment.
+**What is left.** No peer can sign the third version for an app's key. A device that [missed the answer](bug-unanswered-edit-wipes-saved-edit.md) did not sign it either.
 
-**Test.** `TestOfTwoChangesAtTheSameMomentBothLastOrOneIsHeld`. `TestAnEditThatIsCutOffOnItsWayIsHeldIfAnotherDeviceOvertakesIt`. `TestKnownBugOfAnAppsTwoEditsAtTheSameMomentOneIsLost` shows what is left.
+**Test.** `TestOfTwoChangesAtTheSameMomentBothLastOrOneIsHeld`. `TestAnEditThatIsCutOffOnItsWayIsHeldIfAnotherDeviceOvertakesIt`.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -24,11 +25,31 @@ type duty struct {
 type displacements struct {
 	// owed holds the displaced versions whose shards the courier has been told to clear, and whether the duty is foremost.
 	owed *lru.Cache[posting.Sum, bool]
+	// forerunners has the version that each recent profile has displaced in its author's shard.
+	forerunners *lru.Cache[posting.ID, []byte]
 }
 
 func newDisplacements() displacements {
 	owed, _ := lru.New[posting.Sum, bool](1024) // fails only for a size below 1
-	return displacements{owed}
+	forerunners, _ := lru.New[posting.ID, []byte](1024)
+	return displacements{owed, forerunners}
+}
+
+// forerunnerOf is for a writer who repeats a profile. It may have missed the first answer, and must still take in the
+// changes that it has displaced.
+func (d displacements) forerunnerOf(e *shard.Entry) [][]byte {
+	if forerunner, known := d.forerunners.Peek(e.Record.ID); known && e.IsAtAuthor() {
+		return [][]byte{forerunner}
+	}
+	return nil
+}
+
+func (d displacements) noteForerunner(winner, loser *posting.Record) {
+	if winner.IsRemoval() { // it takes nothing in, and nothing may be left
+		d.forerunners.Remove(winner.ID)
+	} else if winner.Kind == posting.Profile {
+		d.forerunners.Add(winner.ID, bytes.Clone(loser.Raw))
+	}
 }
 
 // noteDisplaced gives that duty to every holder of an author's shard at which two versions meet, in case the author's
@@ -37,6 +58,8 @@ func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, rival *posting.R
 	winner, loser := e.Record, rival
 	if !wins {
 		winner, loser = loser, winner
+	} else if e.IsAtAuthor() {
+		r.displaced.noteForerunner(winner, loser)
 	}
 	if !e.IsAtAuthor() || winner.Kind == loser.Kind && winner.SameNames(loser) {
 		return nil, nil

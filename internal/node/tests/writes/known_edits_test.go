@@ -1,6 +1,7 @@
 package writes_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -69,4 +71,20 @@ func TestKnownBugOfAnAppsTwoPendingEditsOneIsLost(t *testing.T) {
 
 func TestKnownBugAnAppsEditUndoesACrossingRemoval(t *testing.T) {
 	crossPendingChanges(t, api.ProfileChange{Remove: true}, func(api.Profile) bool { return false })
+}
+
+func TestKnownBugReplicasThatRestartForgetWhatAnUnansweredEditDisplaced(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		members := slices.Clone(w.Peers)
+		shown := displaceUnheard(w, func() {
+			w.Tune = func(*node.Config) {}
+			w.RestartWith(members, Due, nil)
+		})
+		knownbug.Always(t, func() error {
+			if len(shown.Payload) == 0 {
+				return errors.New("a saved edit is lost")
+			}
+			return nil
+		})
+	})
 }
