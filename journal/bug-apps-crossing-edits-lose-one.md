@@ -12,4 +12,7 @@
 
 **What is left.** An app that has been told `pending` has no request to answer. An edit that displaces a removal stands, since the app signs only what it has asked for.
 
+**Failed attempt.** An app's edit that keeps the username took the version just above its base, so that any crossing removal would win. The removal then stood, but so did a change that was prepared before a saved edit and submitted after it: `TestAnAppsProfileThatWasOvertakenIsNotCalledSaved` failed. No order helps two pending edits, since neither signed record has both changes.
+Expected to fail: `TestKnownBugAnAppsEditUndoesACrossingRemoval` and `TestKnownBugOfAnAppsTwoPendingEditsOneIsLost`.
+
 **Test.** `TestAnAppsTwoEditsAtTheSameMomentBothLast`, over 18 timings.

@@ -14,6 +14,6 @@
 
 **Cost.** A device with a right clock is asked too, if its peer started offline, took the change, and restarted.
 
-**What is left.** A clock that goes from one wrong time to another is still taken to have been right, or as wrong as it is now.
+**What is left.** A clock that goes from one wrong time to another is still taken to have been right, or as wrong as it is now: `TestKnownBugAChangeBetweenTwoWrongClocksUndoesALaterOne`.
 
 **Test.** `TestAChangeByASlowClockThatIsPutRightIsHeld` and `TestAChangeByAClockThatWasALittleFastUndoesNoLaterOne`.

@@ -12,6 +12,7 @@ The notes of submitted profiles go only once they outweigh the receipts. A write
 **Cost.** The receipt of an old post gets a 404. A key that is forgotten between `prepare` and its write must prepare again. Without its note, the repeat of a profile that has since been replaced gets a 409.
 
 **No fix for request ids.** A bounded store that takes any number of ids must confuse a used one with a new one, and then makes a second post or refuses a first. It refuses.
+Forgetting half of them was built and run. The repeat in `TestAGatewayThatMakesRoomLosesNoPendingWriteAndDoublesNoPost` was then taken for a new post.
 They are kept to a million, computed to be about half of the disk, so they stop only the posts that bring another.
 
 **Built and removed** (f9dbe7b8). It forgot the profiles that it had seen too. That kept the disk from filling, but let a profile go back, so they stay, and enough of them still fill it.
@@ -19,4 +20,4 @@ They are kept to a million, computed to be about half of the disk, so they stop 
 **Also left.** A held post that has partly been sent keeps its place until its key deletes it.
 
 **Tests.** `TestAFullGatewayMakesRoom`, `TestStrangersKeysAndEditsDoNotFillAGatewayForGood`, `TestAGatewayThatMakesRoomLosesNoPendingWriteAndDoublesNoPost`, `TestHeldPostsGiveUpTheirPlacesInAFullOutbox`.
-Expected to fail: `TestKnownBugAFullGatewayKeepsEveryRequestID`.
+Expected to fail: `TestKnownBugAFullGatewayKeepsEveryRequestID` and `TestKnownBugTheProfilesThatAGatewayHasSeenFillItForGood`.
