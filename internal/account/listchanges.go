@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/search"
 )
@@ -30,6 +31,13 @@ func (l *listChanges) set(owner posting.Key, change *api.MuteListChange) {
 	l.latest[owner] = change
 }
 
+// of returns a key's latest change, or an empty one.
+func (l *listChanges) of(owner posting.Key) *api.MuteListChange {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return cmp.Or(l.latest[owner], &api.MuteListChange{})
+}
+
 func (l *listChanges) find(id string) (*api.MuteListChange, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -43,6 +51,11 @@ func (l *listChanges) find(id string) (*api.MuteListChange, error) {
 
 func (a *Account) takeListTurn(ctx context.Context, change *api.MuteListChange) (done func(), err error) {
 	return a.publisher.TakeTurn(ctx, "list "+change.Key)
+}
+
+// takeEditingTurn lasts from a change's first read to its last.
+func (a *Account) takeEditingTurn(ctx context.Context, change *api.MuteListChange) (done func(), err error) {
+	return a.publisher.TakeTurn(ctx, "list change "+change.Key)
 }
 
 // BeginMuteListChange fixes the keys of a change, and stops the identity's earlier one.
@@ -68,6 +81,11 @@ func (a *Account) beginListChange(ctx context.Context, as string, public bool) (
 		owner = made.Key()
 	}
 	change.Key = owner.String()
+	if _, here := a.keyring.byKey(owner); !here && owner != (posting.Key{}) {
+		if err := a.informApp(ctx, owner, change); err != nil {
+			return nil, err
+		}
+	}
 	done, err := a.takeListTurn(ctx, change)
 	if err != nil {
 		return nil, err
@@ -75,6 +93,29 @@ func (a *Account) beginListChange(ctx context.Context, as string, public bool) (
 	defer done()
 	a.listChanges.set(owner, new(*change))
 	return change, nil
+}
+
+// informApp gives a change what its app needs in order to leave the note of a withdrawal, or to go by the last one.
+func (a *Account) informApp(ctx context.Context, owner posting.Key, change *api.MuteListChange) (err error) {
+	switch {
+	case change.Public:
+		change.Withdrawn, err = a.lastWithdrawal(ctx, owner)
+	case a.clock.Confirmed():
+		change.Note = posting.WithdrawalID(owner, a.clock.Now()).String()
+	default:
+		err = errTimeUnheard
+	}
+	return err
+}
+
+func (a *Account) lastWithdrawal(ctx context.Context, owner posting.Key) (at time.Time, _ error) {
+	note, whole := a.publisher.LastWithdrawal(ctx, owner)
+	if !whole {
+		return at, api.Errorf(api.ErrUnavailable, "too few replicas answer to tell whether the list was withdrawn; try again")
+	} else if note.WithdrawnAt() > 0 {
+		at = time.UnixMicro(note.WithdrawnAt()).UTC()
+	}
+	return at, nil
 }
 
 // inListChange makes one write of a change, unless that has been stopped.
@@ -98,31 +139,28 @@ func inListChange[T any](
 
 // ChangeMuteList carries out a local identity's change, and reads its list with find.
 func (a *Account) ChangeMuteList(ctx context.Context, id string, find api.Searcher) (api.MuteListReceipt, error) {
-	done, err := a.publisher.TakeTurn(ctx, "list change "+id) // a retry may overtake its first request
-	if err != nil {
-		return api.MuteListReceipt{}, err
-	}
-	defer done()
 	change, err := a.listChanges.find(id)
 	if err != nil {
 		return api.MuteListReceipt{}, err
 	}
-	if err := a.finishWithdrawal(ctx, listWriter{a, change, find}); err != nil {
+	done, err := a.takeEditingTurn(ctx, change) // a retry may overtake its first request
+	if err != nil {
+		return api.MuteListReceipt{}, err
+	}
+	defer done()
+	if _, err := a.listChanges.find(id); err != nil {
 		return api.MuteListReceipt{}, err
 	}
 	noted := change.Public || a.noteWithdrawal(ctx, change) == nil
-	receipt, err := change.Make(ctx, listWriter{a, change, find})
+	receipt, err := change.Make(ctx, &listWriter{Account: a, change: change, search: find})
 	if err == nil && !noted {
-		return api.MuteListReceipt{}, errUnnoted
+		return api.MuteListReceipt{}, api.ErrWithdrawalUnnoted
 	}
 	if err == nil && len(change.Unmuted) > 0 {
 		a.noteDelisted(change)
 	}
 	return receipt, err
 }
-
-var errUnnoted = api.Errorf(api.ErrUnavailable,
-	"the list's posts are being deleted, but the identity's other devices could not be told; withdraw it again")
 
 func (a *Account) noteWithdrawal(ctx context.Context, change *api.MuteListChange) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*(search.Deadline+a.reader.LinkGrace()))
@@ -131,22 +169,26 @@ func (a *Account) noteWithdrawal(ctx context.Context, change *api.MuteListChange
 	return a.publisher.NoteWithdrawal(ctx, owner)
 }
 
-// finishWithdrawal comes before a publishing.
-func (a *Account) finishWithdrawal(ctx context.Context, w listWriter) error {
-	owner, _ := posting.ParseKey(w.change.Key) // this peer wrote it
-	if _, signs := a.keyring.byKey(owner); !signs || !w.change.Public || !a.publisher.Shared(owner) {
-		return nil
+// settleCopy works apart from the copy's own write, which ends ctx if it is deleted.
+func (a *Account) settleCopy(ctx context.Context, pending *posting.Record) error {
+	change := &api.MuteListChange{Key: pending.Author.String()}
+	done, err := a.takeEditingTurn(ctx, change)
+	if err != nil {
+		return err
 	}
-	recalls, whole := a.reader.RecallsBy(ctx, owner)
-	if !whole {
-		return api.Errorf(api.ErrUnavailable, "too few replicas answer to tell whether the list was withdrawn; try again")
+	settled := make(chan struct{})
+	if !a.chores.TryGo(func() {
+		defer close(settled)
+		defer done()
+		err = api.SettleMuteListCopy(a.ctx, &listWriter{Account: a, change: change, search: a.searchList}, pending)
+	}) {
+		done()
+		return api.ErrStopped
 	}
-	for _, recall := range recalls { // the latest comes first
-		if at := recall.ID.WithdrawnAt(); at > 0 {
-			return w.change.FinishWithdrawal(ctx, w, time.UnixMicro(at))
-		}
+	if !async.Await(ctx, settled) {
+		return ctx.Err()
 	}
-	return nil
+	return cmp.Or(ctx.Err(), err)
 }
 
 // noteDelisted keeps a change's unmutes out of the later ones, once all of its writes are saved or in the outbox.
@@ -162,23 +204,57 @@ func (a *Account) noteDelisted(change *api.MuteListChange) {
 	})
 }
 
-// cancelReplacedParts comes before a pending write is cancelled. If that is a part of a list, the deletes that wait for
-// it go too, or they would take keys that were to stay.
-func (a *Account) cancelReplacedParts(ctx context.Context, pendingID string) error {
-	writes, err := a.publisher.Pending()
+// cancelledWith returns the IDs of the pending writes of a list that must be cancelled before one, and after it.
+// The deletes that wait for a new part would take keys that were to stay. A copy would make its batch's deletes again.
+func cancelledWith(id string, writes []api.PendingWrite) (deletes, copies []string) {
 	writes = slices.DeleteFunc(writes, func(w api.PendingWrite) bool {
 		return !w.Cancellable || !api.IsMuteListPart(w.Text, w.Labels)
 	})
-	at := slices.IndexFunc(writes, func(w api.PendingWrite) bool { return w.ID == pendingID && w.Kind == api.PostWrite })
+	at := slices.IndexFunc(writes, func(w api.PendingWrite) bool { return w.ID == id })
 	if at < 0 {
-		return err
+		return nil, nil
+	}
+	asked, staying := writes[at], map[string]bool{}
+	waits := func(w api.PendingWrite) bool {
+		return asked.Kind == api.PostWrite && w.Key == asked.Key &&
+			(!w.Since.Before(asked.Since) || api.MuteListBatchOf(w) == api.MuteListBatchOf(asked))
 	}
 	for _, w := range writes {
-		if w.Kind == api.DeleteWrite && w.Key == writes[at].Key && !w.Since.Before(writes[at].Since) && err == nil {
-			_, err = a.cancel(ctx, w.ID)
+		if w.Kind == api.DeleteWrite && (w.ID == id || waits(w)) {
+			staying[api.MuteListBatchOf(w)] = true
 		}
 	}
-	return err
+	for _, w := range writes {
+		switch {
+		case w.ID == id || !staying[api.MuteListBatchOf(w)]:
+		case w.Kind == api.DeleteWrite:
+			deletes = append(deletes, w.ID)
+		case api.IsMuteListCopy(w.Labels):
+			copies = append(copies, w.ID)
+		}
+	}
+	return deletes, copies
+}
+
+// cancelWrite takes a write out of the outbox, with any of a list that depend on it.
+func (a *Account) cancelWrite(ctx context.Context, id string) (state api.State, err error) {
+	writes, err := a.publisher.Pending()
+	if err != nil {
+		return "", err
+	}
+	deletes, copies := cancelledWith(id, writes)
+	for _, next := range append(deletes, id) {
+		if err := a.reviveUnmutes(next); err != nil {
+			return "", err
+		}
+		if state, err = a.publisher.Cancel(ctx, next); err != nil {
+			return "", err
+		}
+	}
+	for _, next := range copies {
+		_, _ = a.publisher.Cancel(ctx, next) // or it stays listed as pending
+	}
+	return state, nil
 }
 
 // reviveUnmutes comes before a pending write is cancelled. If that may delete a part, the list keeps keys that were
@@ -202,29 +278,45 @@ type listWriter struct {
 	*Account
 	change *api.MuteListChange
 	search api.Searcher
+	// withdrawn is the time of the latest withdrawal that it has read of.
+	withdrawn time.Time
 }
 
-func (w listWriter) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
+// writeList makes one write. One that settles a copy belongs to no request, so no later change stops it.
+func writeList[T any](ctx context.Context, w *listWriter, write func(context.Context) (T, error)) (T, error) {
+	if w.change.ID == "" {
+		return write(ctx)
+	}
+	return inListChange(ctx, w.Account, w.change.ID, write)
+}
+
+func (w *listWriter) LastWithdrawal(ctx context.Context) (_ time.Time, err error) {
+	owner, _ := posting.ParseKey(w.change.Key) // this peer wrote it
+	w.withdrawn, err = w.lastWithdrawal(ctx, owner)
+	return w.withdrawn, err
+}
+
+func (w *listWriter) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
 	return w.search(ctx, request)
 }
 
-func (w listWriter) Post(ctx context.Context, encodedID string) (api.Answer[api.Post], error) {
+func (w *listWriter) Post(ctx context.Context, encodedID string) (api.Answer[api.Post], error) {
 	id, _ := parseID(encodedID) // it is from a receipt
 	return w.reader.Post(ctx, id)
 }
 
-func (w listWriter) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error) {
+func (w *listWriter) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error) {
 	draft.As = w.change.Key
-	return inListChange(ctx, w.Account, w.change.ID, func(ctx context.Context) (api.Receipt, error) {
-		return w.Account.Publish(ctx, draft)
+	return writeList(ctx, w, func(ctx context.Context) (api.Receipt, error) {
+		return w.publishAfter(ctx, draft, int64(posting.OrderAt(w.withdrawn)))
 	})
 }
 
-func (w listWriter) Delete(ctx context.Context, id, _ string) (api.State, error) {
+func (w *listWriter) Delete(ctx context.Context, id, _ string) (api.State, error) {
 	if _, err := w.keyring.keyOf(w.change.Key); err != nil { // as ErrNotFound, that would say that the part is gone
 		return "", api.Errorf(api.ErrInvalid, "this peer lacks the key's secret, so its app must make the change")
 	}
-	return inListChange(ctx, w.Account, w.change.ID, func(ctx context.Context) (api.State, error) {
+	return writeList(ctx, w, func(ctx context.Context) (api.State, error) {
 		return w.Account.Delete(ctx, id, w.change.Key)
 	})
 }
