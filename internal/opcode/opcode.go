@@ -52,6 +52,7 @@ const (
 	Notice   uint8 = 45
 	Cards    uint8 = 48
 	Alibi    uint8 = 53
+	Presence uint8 = 54
 	Endorse  uint8 = 60
 	Sealed   uint8 = 61
 	Fold     uint8 = 62
@@ -104,6 +105,7 @@ var names = [256]string{
 	Notice:   "notice",
 	Cards:    "cards",
 	Alibi:    "alibi",
+	Presence: "presence",
 	Endorse:  "endorse",
 	Sealed:   "sealed",
 	Fold:     "fold",

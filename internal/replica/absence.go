@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"sync"
 
@@ -47,24 +48,43 @@ func (r *Replica) absenceOf(ctx context.Context, member peerid.Peer, at ring.Pos
 
 func (r *Replica) askAbout(ctx context.Context, id peerid.ID, witnesses []peerid.Peer) absence {
 	found := absence{needed: vouchers}
-	asked := map[peerid.ID]bool{r.self: true, id: true}
-	var mu sync.Mutex
-	var calls sync.WaitGroup
-	for _, witness := range witnesses {
-		if asked[witness.ID] {
-			continue
+	for lost := range askWitnesses(ctx, r, id, witnesses, wire.LostMethod, id) {
+		if lost != nil {
+			found.memories = append(found.memories, *lost)
 		}
-		asked[witness.ID] = true
-		calls.Go(func() {
-			if lost, err := callWithin(ctx, r.Endpoint, wire.LostMethod, witness, id); err == nil && lost != nil {
-				mu.Lock()
-				defer mu.Unlock()
-				found.memories = append(found.memories, *lost)
-			}
-		})
 	}
-	calls.Wait()
 	return found
+}
+
+// askWitnesses yields their replies as they come. Each has one, and none speaks about itself.
+func askWitnesses[Req, Rep any](
+	ctx context.Context, r *Replica, about peerid.ID, witnesses []peerid.Peer, m transport.Method[Req, Rep], request Req,
+) iter.Seq[Rep] {
+	return func(yield func(Rep) bool) {
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		asked, replies := map[peerid.ID]bool{}, make(chan *Rep, len(witnesses))
+		for _, witness := range witnesses {
+			if asked[witness.ID] || witness.ID == r.self || witness.ID == about {
+				continue
+			}
+			asked[witness.ID] = true
+			calls.Go(func() {
+				if reply, err := callWithin(ctx, r.Endpoint, m, witness, request); err == nil {
+					replies <- &reply
+				} else {
+					replies <- nil
+				}
+			})
+		}
+		for range len(asked) {
+			if reply := <-replies; reply != nil && !yield(*reply) {
+				return
+			}
+		}
+	}
 }
 
 // membersAround returns the members to each side of a place.

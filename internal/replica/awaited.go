@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/metakey"
-	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -23,6 +23,8 @@ import (
 // awaited is where members that are restoring have shown entries which this replica lacks.
 // It is safe for concurrent use.
 type awaited struct {
+	placeOf func(peerid.Peer) ring.Position
+
 	mu sync.Mutex
 	by map[peerid.ID]promise
 }
@@ -37,7 +39,14 @@ type promise struct {
 	BorneOut bool `cbor:"3,keyasint,omitzero"`
 	// Posts has what some of the Homes lack. Others may bring that, after the member has left.
 	Posts map[ring.Position][]posting.ID `cbor:"4,keyasint,omitempty"`
-	heard time.Time
+	// Addr is the member's. Earlier versions kept none.
+	Addr netip.AddrPort `cbor:"5,keyasint,omitzero"`
+	// Vouched says that only its neighbours know it.
+	Vouched bool `cbor:"6,keyasint,omitzero"`
+	// heeded is false while they are being asked.
+	heeded bool
+	// excused is when it was last known to be away.
+	heard, excused time.Time
 	// visiting says that it was restoring at its last visit.
 	visiting bool
 }
@@ -50,7 +59,8 @@ func (a *awaited) hear(from peerid.ID, restoring bool) {
 		p.visiting, p.heard = true, time.Now()
 		a.by[from] = p
 	} else if len(p.Homes) > 0 {
-		a.by[from] = promise{Homes: p.Homes, BorneOut: p.BorneOut, Posts: p.Posts, heard: p.heard}
+		p.Gaps, p.visiting = nil, false
+		a.by[from] = p
 	} else {
 		delete(a.by, from)
 	}
@@ -98,8 +108,13 @@ func (a *awaited) postsAt(home ring.Position) map[peerid.ID][]posting.ID {
 // awaits reports whether records are being restored at a position.
 func (r *Replica) awaits(at ring.Position) bool {
 	a := &r.visits.awaited
-	if !a.excuse(r.Overlay.Misses) {
+	if a.isEmpty() {
 		return false
+	}
+	for member, vouched := range a.silent() {
+		if !vouched { // the sweep asks about the others
+			a.excuse(member.ID, r.presenceOf(member))
+		}
 	}
 	isAwaited := func() bool { return a.at(at) || r.standInForLost(a.restorersAt(at), at) }
 	if !isAwaited() {
@@ -126,22 +141,57 @@ func (r *Replica) hasLost(member peerid.ID) bool {
 	return lost
 }
 
-// excuse keeps the promises of members who cannot visit from lapsing. It reports whether there is any promise.
-func (a *awaited) excuse(isAway func(peerid.ID) bool) bool {
+func (a *awaited) isEmpty() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for member, p := range a.by {
-		if time.Since(p.heard) > retellEvery && isAway(member) {
-			p.heard = time.Now()
-			a.by[member] = p
+	return len(a.by) == 0
+}
+
+func (a *awaited) isVouchedFor(member peerid.ID) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.by[member].Vouched
+}
+
+func (a *awaited) forget(member peerid.ID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.by, member)
+}
+
+// silent returns the members that may be away, and whether only its neighbours know each.
+func (a *awaited) silent() map[peerid.Peer]bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	members := map[peerid.Peer]bool{}
+	for id, p := range a.by {
+		if p.heeded && p.silence() > retellEvery {
+			members[peerid.Peer{ID: id, Addr: p.Addr}] = p.Vouched
 		}
 	}
-	return len(a.by) > 0
+	return members
 }
+
+// excuse keeps the promise of a member that cannot visit from lapsing, until its day is over.
+func (a *awaited) excuse(member peerid.ID, presence wire.Presence) {
+	a.amend(member, func(p *promise) {
+		switch presence {
+		case wire.Missed:
+			p.excused = time.Now()
+		case wire.LongGone:
+			p.excused = time.Time{}
+		case wire.Listed, wire.Stranger:
+		}
+	})
+}
+
+func (p promise) silence() time.Duration { return min(time.Since(p.heard), time.Since(p.excused)) }
+
+func (p promise) hasLapsed() bool { return p.silence() > gapsKept }
 
 func (p promise) covers(at ring.Position) bool {
 	here := span{Lo: at, Hi: at}
-	return p.Gaps.overlaps(here) || p.Homes.overlaps(here)
+	return p.heeded && (p.Gaps.overlaps(here) || p.Homes.overlaps(here))
 }
 
 func (a *awaited) restorersAt(at ring.Position) (members []peerid.ID) {
@@ -182,19 +232,30 @@ func (a *awaited) compared(from peerid.ID, s span, lacking spans) {
 }
 
 // at reports whether as many members as save a write are restoring a position. Fewer could flag any shard at will.
+// Keys that have had one place in turn count once.
 func (a *awaited) at(position ring.Position) bool {
+	a.dropLapsed()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	maps.DeleteFunc(a.by, func(_ peerid.ID, p promise) bool { return time.Since(p.heard) > gapsKept })
-	restorers := 0
-	for _, p := range a.by {
-		if p.covers(position) {
-			if restorers++; p.BorneOut {
-				return true
-			}
+	places, unplaced := map[ring.Position]bool{}, 0
+	for id, p := range a.by {
+		switch {
+		case !p.covers(position):
+		case p.BorneOut:
+			return true
+		case p.Addr.IsValid():
+			places[a.placeOf(peerid.Peer{ID: id, Addr: p.Addr})] = true
+		default:
+			unplaced++
 		}
 	}
-	return restorers >= ring.Quorum
+	return len(places)+unplaced >= ring.Quorum
+}
+
+func (a *awaited) dropLapsed() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	maps.DeleteFunc(a.by, func(_ peerid.ID, p promise) bool { return p.hasLapsed() })
 }
 
 // awaitsRecordsOf reports whether an author's posts or cutoffs are being restored.
@@ -209,7 +270,7 @@ var sortedCBOR, _ = cbor.CoreDetEncOptions().EncMode()
 func (a *awaited) encoded(member peerid.ID) (encoded []byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if p := a.by[member]; len(p.Gaps)+len(p.Homes) > 0 && time.Since(p.heard) <= gapsKept {
+	if p := a.by[member]; p.heeded && len(p.Gaps)+len(p.Homes) > 0 && !p.hasLapsed() {
 		encoded, _ = sortedCBOR.Marshal(p) // which cannot fail
 	}
 	return encoded
@@ -218,7 +279,7 @@ func (a *awaited) encoded(member peerid.ID) (encoded []byte) {
 func promisesIn(tx store.Reader) map[peerid.ID]promise {
 	by := map[peerid.ID]promise{}
 	for key, value := range store.Under(tx, store.Meta, []byte(metakey.AwaitedPrefix)) {
-		if p := (promise{heard: time.Now()}); cbor.Unmarshal(value, &p) == nil {
+		if p := (promise{heeded: true, heard: time.Now()}); cbor.Unmarshal(value, &p) == nil {
 			by[peerid.ID(key[len(metakey.AwaitedPrefix):])] = p
 		}
 	}
@@ -241,31 +302,16 @@ func (r *Replica) keepPromise(of peerid.ID) {
 }
 
 func (r *Replica) eraseLapsedPromises() {
-	r.visits.awaited.excuse(r.Overlay.Misses)
+	a := &r.visits.awaited
+	for member, vouched := range a.silent() {
+		if vouched && a.encoded(member.ID) != nil {
+			a.excuse(member.ID, agreedPresence(r.askNeighbours(r.ctx, member)))
+		} else {
+			a.excuse(member.ID, r.presenceOf(member))
+		}
+	}
+	a.dropLapsed()
 	for member := range store.Peek(r.Store, promisesIn) {
 		r.keepPromise(member)
 	}
-}
-
-// hearRestorer takes in what a visitor says of its restoring.
-func (r *Replica) hearRestorer(from peerid.Peer, said *wire.Bring) {
-	// A member that is not listed may have yet to announce itself, or may have become a client.
-	restoring := said.Restoring && (r.lists(r.Overlay.Caller(from)) ||
-		r.Overlay.Admissible(from) && (r.Overlay.Misses(from.ID) || r.hasLost(from.ID)))
-	if said.Elsewhere {
-		r.visits.awaited.hearOfHome(from.ID, said.Span.Lo, restoring, said.Posts)
-	} else {
-		r.visits.awaited.hear(from.ID, restoring)
-	}
-	if restoring && r.isBorneOut(from.ID, said.Alibis) {
-		r.visits.awaited.amend(from.ID, func(p *promise) { p.BorneOut = true })
-	}
-	r.keepPromise(from.ID)
-}
-
-// lists reports whether a peer is a member in this one's table.
-func (r *Replica) lists(p peerid.Peer) bool {
-	view, at := r.Overlay.View(), r.Rules.Position(p)
-	isIt := func(m overlay.Member) bool { return m.ID == p.ID }
-	return view.Covers(at) && slices.ContainsFunc(view.Successors(at, ring.Replicas), isIt)
 }

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/peerid"
 )
 
@@ -25,6 +27,7 @@ func TestAShardIsAwaitedWhileThreeMembersRestoreIt(t *testing.T) {
 					t.Fatal("under three members flag a shard")
 				}
 				a.hear(member, true)
+				a.amend(member, func(p *promise) { p.heeded = true })
 				a.compared(member, set, gap)
 			}
 			if !a.at(5) || a.at(6) {
@@ -34,5 +37,19 @@ func TestAShardIsAwaitedWhileThreeMembersRestoreIt(t *testing.T) {
 				t.Errorf("%s: the flag stays", name)
 			}
 		})
+	}
+}
+
+func TestRestorersOfOneSubnetCountOnce(t *testing.T) {
+	a := &awaited{by: map[peerid.ID]promise{}, placeOf: network.Rules{Public: true}.Position}
+	for i, addr := range []string{"8.1.1.1:1", "8.1.1.1:2", "8.1.1.2:1", "8.1.2.1:1", "8.1.3.1:1"} {
+		if a.at(5) {
+			t.Fatal("under three subnets flag a shard")
+		}
+		a.hearOfHome(peerid.ID{byte(i)}, 5, true, nil)
+		a.amend(peerid.ID{byte(i)}, func(p *promise) { p.heeded, p.Addr = true, netip.MustParseAddrPort(addr) })
+	}
+	if !a.at(5) {
+		t.Error("three subnets do not")
 	}
 }

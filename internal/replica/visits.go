@@ -75,9 +75,11 @@ type visits struct {
 func (r *Replica) startVisits() {
 	r.visits.begun, r.visits.returned, r.visits.all = make(chan func()), make(chan struct{}, 1), map[visitKey]*visit{}
 	r.visits.awaited.by, r.visits.sideChanged = store.Peek(r.Store, promisesIn), async.NewSignal()
+	r.visits.awaited.placeOf = r.Rules.Position
 	wire.AlibiMethod.Handle(r.Endpoint, r.serveAlibi)
 	wire.BringMethod.Handle(r.Endpoint, r.serveBring)
 	wire.LostMethod.Handle(r.Endpoint, r.serveLost)
+	wire.PresenceMethod.Handle(r.Endpoint, r.servePresence)
 	r.workers.Go(r.bringAfterReturns)
 	r.visits.sideChanged.Raise() // the last run may have ended before it had all
 	r.workers.Go(r.gatherAlibis)
@@ -135,6 +137,12 @@ func (vs *visits) close(v *visit, lacking spans, err error) {
 		v.expires = time.Now().Add(gapsKept)
 	}
 	close(v.over)
+}
+
+func (vs *visits) forget(key visitKey) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	delete(vs.all, key)
 }
 
 // noteGap records that a lost member has shown something in a span that we lack. It reports whether that is its first in the set.
@@ -203,7 +211,7 @@ func (r *Replica) upToMember(s span, set lease.Set) span {
 }
 
 func (r *Replica) serveBring(ctx context.Context, from peerid.Peer, request wire.Request[wire.Bring]) (wire.Reply[wire.Brought], error) {
-	r.hearRestorer(from, &request.Body)
+	r.hearRestorer(ctx, from, &request.Body)
 	asked := request.Body.Span
 	role := r.RoleAt(asked.Lo)
 	if !role.Reads || asked.Lo > asked.Hi {
@@ -231,9 +239,11 @@ func (r *Replica) serveBring(ctx context.Context, from peerid.Peer, request wire
 func (r *Replica) receive(ctx context.Context, from peerid.Peer, key visitKey, asked wire.Bring) wire.Brought {
 	v := r.visits.find(key, asked.Visit)
 	if v == nil {
-		if v = r.beginVisit(ctx, from, key, asked.Visit); v == nil {
+		var work context.Context
+		if work, v = r.openVisit(ctx, from, key, asked.Visit); v == nil {
 			return wire.Brought{}
 		}
+		async.Send(work, r.visits.begun, func() { (&visitor{Replica: r, peer: from, visitKey: key}).run(work, v) })
 	}
 	select {
 	case <-v.over:
@@ -244,15 +254,17 @@ func (r *Replica) receive(ctx context.Context, from peerid.Peer, key visitKey, a
 	return wire.Brought{}
 }
 
-// beginVisit returns nil if the visitor must wait, or does not answer at the address that its request has claimed.
-func (r *Replica) beginVisit(request context.Context, from peerid.Peer, key visitKey, number uint32) *visit {
+// openVisit returns no visit if the visitor must wait, or does not answer at the address that its request has claimed.
+// The context is for the visit's work.
+func (r *Replica) openVisit(
+	request context.Context, from peerid.Peer, key visitKey, number uint32,
+) (context.Context, *visit) {
 	ctx, v := r.ctx, &visit{number: number, over: make(chan struct{})}
 	if _, lost := r.Overlay.Lost(from.ID); !lost {
 		request, ctx, v.host = transport.Yielding(request), transport.Yielding(ctx), transport.HostOf(from.Addr)
 	}
-	if !r.Overlay.CallerReceives(request, from) || !r.visits.open(key, v) {
-		return nil
+	if !r.Overlay.Admissible(from) || !r.Overlay.CallerReceives(request, from) || !r.visits.open(key, v) {
+		return ctx, nil
 	}
-	async.Send(ctx, r.visits.begun, func() { (&visitor{Replica: r, peer: from, visitKey: key}).run(ctx, v) })
-	return v
+	return ctx, v
 }

@@ -19,6 +19,21 @@ var (
 	}
 	// LostMethod asks whether a member has been away for over a day. The reply is nil if it is not remembered so.
 	LostMethod = transport.Method[peerid.ID, *standing.Lost]{Code: opcode.Lost, Class: transport.Repair, Habitual: true}
+	// PresenceMethod asks a restorer's neighbour what it knows of that peer.
+	PresenceMethod = transport.Method[peerid.Peer, Presence]{
+		Code: opcode.Presence, Class: transport.Repair, Habitual: true,
+	}
+)
+
+// Presence is what a member knows of another.
+type Presence uint8
+
+// A Missed member has left the table, and a LongGone one did so over a day ago.
+const (
+	Stranger Presence = iota
+	Listed
+	Missed
+	LongGone
 )
 
 // Bring begins a comparison, or asks how it has ended. It stops where the replica's set does.
