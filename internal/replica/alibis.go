@@ -76,6 +76,15 @@ func (r *Replica) askForAlibis() (all bool) {
 	return (!gained || r.Store.Update(keep) == nil) && all
 }
 
+// discardAlibis follows the restoring of all that a side saved, so that they bear out nothing that comes later.
+// If this peer was on such a side when that began, or is now, it may have met only a part of the rest.
+func (r *Replica) discardAlibis(sideThen int64) {
+	if sideThen == 0 && r.Overlay.Standing().StartedOver == 0 && len(store.Peek(r.Store, alibisIn)) > 0 {
+		// If this fails, the next return discards them.
+		_ = r.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, []byte(metakey.Alibis)) })
+	}
+}
+
 func alibisIn(tx store.Reader) (kept []wire.Alibi) {
 	_ = cbor.Unmarshal(tx.Get(store.Meta, []byte(metakey.Alibis)), &kept) // or there are none
 	return kept

@@ -71,15 +71,17 @@ func (r *Replica) bringAfterReturns() {
 		}
 		began := r.Clock.Running()
 		r.visits.unplaced.Store(new(spansOf(ring.Arc{})))
-		wentOnAlone := r.visits.wentOnAlone.Load()
+		wentOnAlone, side := r.visits.wentOnAlone.Load(), r.Overlay.Standing().StartedOver
 		if wentOnAlone {
 			if r.keepReturn(fromOwnSide); !r.restoreAll(began) {
 				continue
 			}
 			r.visits.wentOnAlone.Store(false)
+			r.discardAlibis(side)
 		}
 		if r.keepReturn(fromAway); r.bringAll(began, wentOnAlone) {
 			r.visits.unplaced.Store(nil)
+			r.discardAlibis(side)
 			// If this fails, the next start makes one more tour.
 			_ = r.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, []byte(metakey.Returned)) })
 		}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/preload"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
@@ -56,12 +55,7 @@ func TestOneThatOnceWasOnASideOfThreeCannotPlantAPostLater(t *testing.T) {
 		heal()
 		time.Sleep(3 * time.Minute)
 		plantDuringADayAway(c, three[:1], "beacon")
-		// It may have the last copy of a post of that side, so the word may be flagged.
-		for _, reader := range c.Peers {
-			if reader.Up && len(Must(reader.Search(c.Ctx, api.Request{Query: "beacon"})).Results) > 0 {
-				c.T.Fatal("a post that no gate has admitted is found")
-			}
-		}
+		c.Expect("beacon")
 	})
 }
 

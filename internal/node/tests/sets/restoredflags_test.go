@@ -111,7 +111,7 @@ func TestTheFlagOfRestoringOutlastsTheRestorersSilence(t *testing.T) {
 		},
 		"a day passes": func(s *secession, _ []api.Receipt) {
 			s.RunFor(25 * time.Hour)
-			time.Sleep(35 * time.Minute)
+			time.Sleep(3 * time.Minute)
 			s.Expect("west")
 		},
 	} {
