@@ -28,7 +28,7 @@ type Event struct {
 	ID    string    `json:"id,omitempty"`
 	Since time.Time `json:"since,omitzero"`
 	Until time.Time `json:"until,omitzero"`
-	// OnlyLate says that a skipped range lacks nothing yet, but that what is saved there later will not be given.
+	// OnlyLate says that a skipped range lacks nothing yet, but that what is saved there later may not be given.
 	OnlyLate bool `json:"only_late,omitempty"`
 }
 

@@ -53,7 +53,7 @@ func (w *watch) stands(r reason) bool {
 	case r.deleted:
 		return record != nil
 	}
-	return !given && r.id.Compare(w.horizon) >= 0
+	return !given && r.id.Compare(w.remembered) >= 0
 }
 
 // notePass takes a sure finding that reached from high down to floor, in a read that began at some time.

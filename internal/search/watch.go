@@ -17,7 +17,7 @@ import (
 //	the head     the first page, at each turn, which relays serve when it is hot
 //	a catch-up   what lies between that and the posts that were last seen whole after they were due
 //	a sweep      one page of the older posts that it looks after, for those that came late and for deletes
-//	strays       posts that it gave and that lie below its horizon, for their deletes alone
+//	strays       posts that it gave and that lie below its horizon, for their deletes and for late posts among them
 
 const (
 	turnEvery = time.Second
@@ -50,6 +50,8 @@ type watch struct {
 	given map[posting.ID]*posting.Record
 	// Every match from horizon up to settled has been looked for after it was due, or else said to be skipped.
 	horizon, settled posting.ID
+	// From remembered upwards it has skipped nothing and forgotten nothing, so any match that is not in given is news.
+	remembered posting.ID
 	// began is when the stream did, and opened says that it has had a sure head.
 	began  posting.ID
 	opened bool
@@ -111,7 +113,7 @@ func newWatch(now func() time.Time, postOf func(*posting.Record) api.Post, find 
 // resume takes over from a stream that looked after the matches from some time on. It gives those again.
 func (w *watch) resume(since time.Time) {
 	w.horizon = lower(posting.FirstAt(posting.OrderAt(since)), w.began)
-	w.settled, w.opened, w.reach = w.horizon, true, mostWatched/api.MaxLimit
+	w.settled, w.remembered, w.opened, w.reach = w.horizon, w.horizon, true, mostWatched/api.MaxLimit
 }
 
 func (w *watch) turn() (t turn) {
@@ -182,7 +184,7 @@ func (w *watch) readHead(now time.Time) (reached posting.ID, ok bool) {
 		} else if next != nil {
 			// What was posted while the stream could not open is news, however much it is.
 			w.horizon = higher(w.horizon, lower(next.Next(), w.began))
-			w.settled = w.horizon
+			w.settled, w.remembered = w.horizon, w.horizon
 		}
 	}
 	overtaken := !slices.ContainsFunc(head.results, func(r *posting.Record) bool { return w.given[r.ID] != nil })
@@ -312,7 +314,8 @@ func (w *watch) strays() (ids []posting.ID) {
 	return ids
 }
 
-// lookAtStrays reads the page that begins at the next stray, since any number of matches may lie between two of them.
+// lookAtStrays reads their next page. Below what is remembered it begins at a stray, since any number of matches may
+// lie between two of those.
 func (w *watch) lookAtStrays(now time.Time) {
 	strays := w.strays()
 	if w.nextStrays = now.Add(w.strayPause(now)); len(strays) == 0 {
@@ -320,10 +323,14 @@ func (w *watch) lookAtStrays(now time.Time) {
 	}
 	slices.SortFunc(strays, posting.ID.Compare)
 	left, _ := slices.BinarySearchFunc(strays, w.straysAt, posting.ID.Compare)
-	if left == 0 {
-		left = len(strays)
+	if left == 0 && w.straysAt.Compare(w.remembered) <= 0 {
+		left, w.straysAt = len(strays), w.horizon
 	}
-	f := w.read(quest{low: strays[0], high: strays[left-1], want: api.MaxLimit})
+	q := quest{low: lower(strays[0], w.remembered), want: api.MaxLimit}
+	if q.high, _ = w.straysAt.Previous(); q.high.Compare(w.remembered) < 0 {
+		q.high = strays[left-1]
+	}
+	f := w.read(q)
 	if w.take(f); f.sure() {
 		w.straysAt = f.floor
 	}
@@ -366,7 +373,7 @@ func (w *watch) shown() []*posting.Record {
 
 // take notes a finding's posts and deletes.
 func (w *watch) take(f finding) {
-	for _, record := range from(f.results, w.horizon) {
+	for _, record := range from(f.results, w.remembered) {
 		if _, given := w.given[record.ID]; !given {
 			w.given[record.ID], w.news = record, append(w.news, record)
 		}
@@ -385,16 +392,20 @@ func (w *watch) trim() {
 		reached, ok := w.readDown(below, w.horizon)
 		w.letGo(below, ok && reached == w.horizon)
 	}
+	w.remembered = higher(w.remembered, below)
 	maps.DeleteFunc(w.given, func(id posting.ID, _ *posting.Record) bool { return id.Compare(below) < 0 })
 }
 
 // letGo raises the horizon, and owns up to what it leaves behind.
 // Even if that was settled and has just been looked at, a post of any date may yet be saved.
 func (w *watch) letGo(below posting.ID, looked bool) {
+	onlyLate := looked && w.settled.Compare(below) >= 0
 	w.events = append(w.events, api.Event{
-		Kind: api.EventSkipped, Since: timeOf(w.horizon), Until: below.Time().Add(time.Microsecond),
-		OnlyLate: looked && w.settled.Compare(below) >= 0,
+		Kind: api.EventSkipped, Since: timeOf(w.horizon), Until: below.Time().Add(time.Microsecond), OnlyLate: onlyLate,
 	})
+	if !onlyLate {
+		w.remembered = below
+	}
 	w.horizon, w.settled = below, higher(w.settled, below)
 }
 
