@@ -13,6 +13,20 @@ import (
 
 // No set in force loses five voters, but the first does, and those with no copy still list it.
 func TestOneDeathAndFourMoreSoonAfterStopNoWrites(t *testing.T) {
+	loseOneAndThen(t, 18*time.Second, 1, 2, 5, 6)
+}
+
+// The dead replica's stretch is joined with the next, which has other votes. A voter with no copy becomes a replica.
+func TestOneDeathAndThenThoseOfTheStandbysStopNoWrites(t *testing.T) {
+	loseOneAndThen(t, 16*time.Second, 1, 5, 6, 7)
+}
+
+// The last voters evict the four in different orders, so each lists sets that no other has named.
+func TestOneDeathAndThenThoseOfFourReplicasStopNoWrites(t *testing.T) {
+	loseOneAndThen(t, 18*time.Second, 1, 2, 3, 4)
+}
+
+func loseOneAndThen(t *testing.T, after time.Duration, ranks ...int) {
 	inLargeNetwork(t, func(w *world, voters []*device) {
 		w.start()
 		var words []string // so many in the range that new standbys put off their copies
@@ -25,9 +39,9 @@ func TestOneDeathAndFourMoreSoonAfterStopNoWrites(t *testing.T) {
 			must(w.writer.Publish(w.ctx, api.Draft{Text: strings.Join(some, " ")}))
 		}
 		voters[0].host.Unplug()
-		time.Sleep(18 * time.Second)
+		time.Sleep(after)
 		w.publish(1)
-		for _, rank := range []int{1, 2, 5, 6} {
+		for _, rank := range ranks {
 			voters[rank].host.Unplug()
 		}
 		time.Sleep(10 * time.Second)
