@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/shard"
 )
 
@@ -46,5 +47,7 @@ func loseOneAndThen(t *testing.T, after time.Duration, ranks ...int) {
 		}
 		time.Sleep(10 * time.Second)
 		w.saveWithin(30 * time.Second)
+		time.Sleep(2 * lease.Term) // that may have been under a lease from before the last eviction
+		w.saveWithin(10 * time.Second)
 	})
 }
