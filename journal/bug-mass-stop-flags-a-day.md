@@ -1,6 +1,6 @@
 # Stopping many peers at once flagged every answer
 
-Cured for clean stops of up to a third, and in part beyond. Crashes stay as they were. **Found by** the project's own documents.
+Cured for clean stops of up to a third, and in part beyond. Crashes stay as they were. [A later fix](bug-stopping-most-cuts-off-the-rest.md) goes further. **Found by** the project's own documents.
 
 **How it showed.** Three minutes after 4 of 12 peers were stopped cleanly, 20 of 20 answers were flagged. With 10 of 15 stopped, a post stayed pending.
 

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/async"
@@ -12,12 +13,15 @@ import (
 func (o *Overlay) Linger(ctx context.Context, duties func(context.Context) standing.Duties) {
 	since, deadline := o.clock.Now().UnixMilli(), time.Now().Add(standing.StopPatience)
 	announced := map[standing.Verdict]bool{}
-	lastCopies := false
+	lastCopies, fewest := false, math.MaxInt
 	// Once it has begun to wait, one round of late answers does not end that.
 	for last := standing.InVain; time.Now().Before(deadline); {
 		verdict := standing.InVain
 		if f := o.beginFarewell(since, duties(ctx), standing.CutOff); f != nil {
 			f.HasHeld = announced[standing.Holding]
+			if f.Size() < fewest { // many that stop together are dropped in several steps
+				fewest, deadline = f.Size(), time.Now().Add(standing.StopPatience)
+			}
 			verdict = o.takeFarewell(ctx, f)
 			lastCopies = f.HasLastCopies()
 		}

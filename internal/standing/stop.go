@@ -15,11 +15,17 @@ import (
 // many runs on until they have dropped those before it. That changes no rule, since a peer may run for as long as it likes.
 // Nor does it leave with one of a range's last copies, however long the others take to copy that.
 
-// StopPatience bounds the wait for drops. It outlasts an eviction, and the votes that the evicted were last given.
+// StopPatience bounds the wait for a drop. It outlasts an eviction, and the votes that the evicted were last given.
 const StopPatience = 5 * Term / 2
 
-// floorShare is the least part of a network that is still Whole without a fifth of that network.
-const floorShare = 100*20/(100-wholeShare) + 1
+// floor returns the least baseline that is still Whole, with a vote to spare, without a fifth of a network's members.
+func floor(members int) int {
+	least := ring.Quorum
+	for !spares(least-members/5, least) {
+		least++
+	}
+	return least
+}
 
 // peak is the largest that the table has lately been, and the running time until which it was.
 type peak struct {
@@ -73,6 +79,8 @@ type Farewell struct {
 	earlier map[peerid.ID]bool
 	// neighbours are the members that would tell this peer of their stops, and whether they have.
 	neighbours map[peerid.ID]bool
+	// former are those of them that had left the table before this peer's start.
+	former map[peerid.ID]bool
 }
 
 // BeginFarewell notes that the peer has been stopping since a Unix time in milliseconds.
@@ -82,10 +90,11 @@ func (s *State) BeginFarewell(since int64, duties Duties, now Time, rng *rand.Ra
 	listed, _ := s.listed()
 	counted, _ := s.size()
 	c := &Census{began: now, lead: doubtLead, sparse: s.arc.From != s.arc.To, listed: listed, counted: counted, sketch: s.sketch()}
-	first, neighbours := slices.Concat(duties.Sets...), map[peerid.ID]bool{}
+	first, neighbours, former := slices.Concat(duties.Sets...), map[peerid.ID]bool{}, map[peerid.ID]bool{}
 	for st := range s.within(s.around(s.self.Pos, quickSample/2)) {
 		if st.listed && st.ID != s.self.ID {
 			first, neighbours[st.ID] = append(first, st.Peer), neighbours[st.ID] || st.hasLeft()
+			former[st.ID] = st.left.Elapsed == 0 && s.Misses(st.ID)
 		}
 	}
 	s.draw(c, first, fullSample, rng)
@@ -105,7 +114,7 @@ func (s *State) BeginFarewell(since int64, duties Duties, now Time, rng *rand.Ra
 	return &Farewell{
 		Census: c, self: s.self, since: since, level: level, duties: duties, members: members,
 		peak: s.peak.with(s.live(), now).members, stopping: map[peerid.ID]bool{}, earlier: s.quietSinceLatestCame(),
-		neighbours: neighbours,
+		neighbours: neighbours, former: former,
 	}
 }
 
@@ -219,11 +228,11 @@ func (f *Farewell) outlasting(holders []peerid.ID) int {
 }
 
 // mustHandOn reports whether some range is short of copies without this peer, and a member that stays could make one.
-// Under floorShare the whole network may be stopping, and each wait takes its baseline further down.
+// Under the floor the whole network may be stopping, and would move all its data to the last few.
 // Only the very last copy waits then.
 func (f *Farewell) mustHandOn() bool {
 	needed := ring.Quorum
-	if !reaches(floorShare, f.running(), f.peakShare()) {
+	if f.running() < floor(f.peakShare()) {
 		needed = 1
 	}
 	return judge(f.running(), f.asked) != CutOff && slices.ContainsFunc(f.duties.Copies, func(holders []peerid.ID) bool {
@@ -236,6 +245,7 @@ func (f *Farewell) mustHandOn() bool {
 
 // stranded tells a cut from a network that has stopped, whose members have said farewell before they fell silent.
 // In a cut the silent are taken to run on, with the copies that they last reported.
+// A restart forgets the farewells, so nobody is waited for who had left by then.
 func (f *Farewell) stranded() bool {
 	heard := f.Heard()
 	var silent []peerid.ID
@@ -251,11 +261,12 @@ func (f *Farewell) stranded() bool {
 	}
 	isCut := judge(f.running(), f.asked) == CutOff && reaches(share, len(silent), len(f.neighbours)+1)
 	return isCut && slices.ContainsFunc(f.duties.Reported, func(holders []peerid.ID) bool {
-		beyond := 0
+		beyond, takers := 0, 0
 		for _, id := range silent {
-			beyond += btoi(slices.Contains(holders, id))
+			holds := slices.Contains(holders, id)
+			beyond, takers = beyond+btoi(holds), takers+btoi(!holds && !f.former[id])
 		}
-		return f.outlasting(holders)+beyond < ring.Quorum && beyond < len(silent)
+		return f.outlasting(holders)+beyond < ring.Quorum && takers > 0
 	})
 }
 
@@ -263,18 +274,19 @@ func (f *Farewell) stranded() bool {
 //
 // The first stops of a whole network look like those of a part, and its baseline must not follow them down to the last few.
 // Any four in five that return must be a Whole share of it.
-// So it is helped down to floorShare of its peak, and no further.
+// So it is helped down to its floor, and no further.
 func (f *Farewell) verdictOnSeat() Verdict {
-	peak := f.peakShare()
-	staying, running := f.others(f.stays), f.running()
+	staying, running, least := f.others(f.stays), f.running(), floor(f.peakShare())
 	// A small network bears two silent members, but cannot drop them. That stops it only if it goes on replacing machines.
 	replacing := f.others(func(v *voter) bool { return !v.heard && f.earlier[v.ID] }) > 0
 	jams := replacing && !spares(f.Answers(), f.asked) && spares(running, f.asked)
-	helps := (staying >= ring.Replicas || jams) && reaches(floorShare, running, peak) &&
-		judge(staying, (floorShare*peak+99)/100) != CutOff
-	// The last that may wait leaves those after it a baseline with nobody missing.
+	if !jams {
+		least = max(least, ring.Replicas)
+	}
+	helps := running >= least && judge(staying, least) != CutOff
+	// The last that may wait leaves those after it a baseline with nobody missing. They do not overtake it.
 	lags := func(v *voter) bool { return int(v.Counted) > f.counted }
-	last := !reaches(floorShare, running-1, peak) && (running < f.asked || f.others(lags) > 0)
+	last := f.Answers() < least && (least < f.asked || f.others(lags) > 0)
 	switch {
 	case f.bearable() && (!helps || !last && !jams):
 		return Spared

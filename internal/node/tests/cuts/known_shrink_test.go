@@ -11,8 +11,8 @@ import (
 )
 
 // The first stops of a whole network look the same, so the baseline does not follow them below half.
-func TestKnownBugStoppingElevenOfFourteenLeavesTheRestCutOff(t *testing.T) {
-	InWorld(t, 14, 100, func(t *testing.T, w *World) {
+func TestKnownBugStoppingTwelveOfFifteenLeavesTheRestCutOff(t *testing.T) {
+	InWorld(t, 15, 100, func(t *testing.T, w *World) {
 		time.Sleep(time.Minute)
 		shutDown(w, w.Peers[4:], false)
 		time.Sleep(20 * time.Second)
