@@ -10,7 +10,7 @@
 
 **What failed.** The first attempt restored cutoffs among the posts, and lost 30 that a cancelled purge had left.
 
-**Left.** A post that comes before its cutoff is restored still gets past. Where the author's shard has split, other members hold some of the posts, so the cutoffs are not restored.
+**Left.** A post that comes before its cutoff is restored still gets past. In `TestKnownBugAPendingPostComesOutBeforeItsCutoffIsRestored` it did so if its device returned up to 40 s after the cut had ended, and not after 70 s. Where the author's shard has split, other members hold some of the posts, so the cutoffs are not restored.
 A member whose copy had the cutoff and lacked a post that the purge left could shut that post out, if it finishes before all who have the post.
 
 **Tests.** `TestAPurgeOnASideThatWentOnAloneHoldsAPendingPost` was expected to fail. `TestPostsThatACancelledPurgeLeftAreRestored` still passes.

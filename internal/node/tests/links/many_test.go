@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/posting"
 )
@@ -146,4 +147,27 @@ func TestAPurgeEndsAfterManyDeletesOnAPoorLink(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each delete takes longer than its request, and ends before the next. One post uses up the rate.
+func TestADeleteThatIsPolledByRepeatsIsSavedOnAFarLink(t *testing.T) {
+	InWorld(t, 8, 1, func(t *testing.T, w *World) {
+		phone := addPhone(w)
+		post := w.Save(phone, api.Draft{Text: "regret"})
+		link := phone.Host.Link()
+		phone.Host.SetLink(simnet.Link{Delay: time.Second})
+		for _, want := range []api.State{api.Pending, api.Saved, api.Pending, api.Saved} {
+			if state := Must(phone.Delete(w.Ctx, post.ID, "")); state != want {
+				t.Fatalf("the delete is %q, want %q", state, want)
+			}
+			w.Drain(phone)
+		}
+		phone.Host.SetLink(link)
+		time.Sleep(time.Minute)
+		Must(phone.Delete(w.Ctx, post.ID, ""))
+		w.Save(phone, api.Draft{Text: "a repeat takes no slot"})
+		if state := Must(phone.Delete(w.Ctx, post.ID, "")); state != api.Saved {
+			t.Errorf("with no slot left, a repeat is %q", state)
+		}
+	})
 }
