@@ -15,6 +15,6 @@ In 3023 the last standby was slow. In 3031 it had answered, but the read ended b
 **Cost.** Four liars of a marking shard can keep quiet about a tombstone with no flag. Four could already show a deleted post.
 
 **What is left.** At fa81b2c8, seed 3030 fails in another way. Its term has 64 lanes beside two replicas that show deleted posts, and three pages of the audit use all of their 1.75 s and are flagged.
-The reader's upload is the likely limit. [Counting its queue](bug-follows-lose-results.md) left two such pages. The seed passes at later commits, whose runs differ.
+The reader's upload is the likely limit. [Counting its queue](bug-follows-lose-results.md) left two such pages. The seed passes at later commits, whose runs differ. [A later entry](bug-paging-spends-the-upload.md) has the cause.
 
 **Tests.** `TestTwoLiarsLeaveNoPageOfALongListLacking`, and the last transcripts in `standbys.txt` and `patience.txt`.

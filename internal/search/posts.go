@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -67,8 +68,13 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 		return answer, err
 	}
 
+	debt := r.Endpoint.SearchDebt()
 	found := at.find(within, p.run, limit)
 	results, next := at.page(found, limit)
+	// Pages that borrow one after the other would leave too little upload for the next to end in time.
+	if request.Cursor != "" && next != nil && debt > 0 {
+		async.Sleep(within, r.Endpoint.SearchDebt()-debt)
+	}
 	answer.Results = make([]api.Post, len(results))
 	for i, record := range results {
 		answer.Results[i] = r.postOf(record)

@@ -7,7 +7,7 @@ const (
 	pooled = 350 * ms
 	// mostBorrowed is how far a peer's own searches may run ahead of the budget. Half of the budget goes to repay
 	// that, so that the rest is never held up by the ceiling.
-	mostBorrowed = 5 * time.Second
+	mostBorrowed, repaidShare = 5 * time.Second, 0.5
 )
 
 // credit is what each share may send, in bytes. The budget flows to the shares that are not full, by their
@@ -58,7 +58,7 @@ func (c *credit) weigh() {
 func (c *credit) advance(now time.Duration) {
 	inflow := max(now-c.at, 0).Seconds() * c.bytesPerSecond
 	c.at = max(now, c.at)
-	repaid := min(c.borrowed, inflow/2)
+	repaid := min(c.borrowed, repaidShare*inflow)
 	c.borrowed, inflow = c.borrowed-repaid, inflow-repaid
 	for inflow > 0 {
 		hungry, first := 0.0, -1
@@ -118,6 +118,10 @@ func (c *credit) borrow(bytes float64) bool {
 	}
 	c.borrowed += bytes
 	return true
+}
+
+func (c *credit) timeToRepay() time.Duration {
+	return time.Duration(c.borrowed / (repaidShare * c.bytesPerSecond) * float64(time.Second))
 }
 
 // rate is the bytes a second that a share can count on while it is short.
