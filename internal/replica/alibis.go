@@ -11,7 +11,6 @@ import (
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -100,13 +99,12 @@ func (r *Replica) alibisOfMissing() []wire.Alibi {
 	return kept[max(len(kept)-wire.MaxAlibis, 0):]
 }
 
-// isBorneOut reports whether a visitor made a quorum with members who were missing here by then, and still are.
-func (r *Replica) isBorneOut(visitor peerid.ID, shown []wire.Alibi) bool {
-	side := map[peerid.ID]bool{visitor: true}
+// missingSigners returns those who bear a visitor out: they were missing here when they signed, and still are.
+func (r *Replica) missingSigners(visitor peerid.ID, shown []wire.Alibi) (signers []peerid.Peer) {
 	for _, a := range shown[:min(len(shown), wire.MaxAlibis)] {
 		if since, missing := r.Overlay.MissingSince(a.By); missing && since < a.At && r.isSigned(&a, visitor) {
-			side[a.By.ID] = true
+			signers = append(signers, a.By)
 		}
 	}
-	return len(side) >= ring.Quorum
+	return signers
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -35,7 +36,7 @@ type promise struct {
 	// Gaps are those that comparisons have found, and Homes those that it fills from other shards.
 	Gaps  spans `cbor:"1,keyasint,omitzero"`
 	Homes spans `cbor:"2,keyasint,omitzero"`
-	// BorneOut says that it speaks for a quorum.
+	// BorneOut says that it speaks for a quorum. Earlier versions kept that in place of Signers.
 	BorneOut bool `cbor:"3,keyasint,omitzero"`
 	// Posts has what some of the Homes lack. Others may bring that, after the member has left.
 	Posts map[ring.Position][]posting.ID `cbor:"4,keyasint,omitempty"`
@@ -43,7 +44,9 @@ type promise struct {
 	Addr netip.AddrPort `cbor:"5,keyasint,omitzero"`
 	// Vouched says that only its neighbours know it.
 	Vouched bool `cbor:"6,keyasint,omitzero"`
-	// heeded is false while they are being asked.
+	// Signers are the missing members of its side, for whom it speaks too.
+	Signers []peerid.Peer `cbor:"7,keyasint,omitempty"`
+	// heeded is false while its neighbours are being asked.
 	heeded bool
 	// excused is when it was last known to be away.
 	heard, excused time.Time
@@ -78,6 +81,15 @@ func (a *awaited) hearOfHome(from peerid.ID, at ring.Position, restoring bool, p
 	} else if known {
 		p.Homes = p.Homes.minus(span{Lo: at, Hi: at})
 		a.by[from] = p
+	}
+}
+
+func (p *promise) addSigners(signers []peerid.Peer) {
+	for _, signer := range signers {
+		isIt := func(other peerid.Peer) bool { return other.ID == signer.ID }
+		if len(p.Signers) < wire.MaxAlibis && !slices.ContainsFunc(p.Signers, isIt) {
+			p.Signers = append(p.Signers, signer)
+		}
 	}
 }
 
@@ -237,15 +249,23 @@ func (a *awaited) at(position ring.Position) bool {
 	a.dropLapsed()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	places, unplaced := map[ring.Position]bool{}, 0
+	members := map[peerid.ID]netip.AddrPort{}
 	for id, p := range a.by {
-		switch {
-		case !p.covers(position):
-		case p.BorneOut:
+		if !p.covers(position) {
+			continue
+		}
+		if members[id] = p.Addr; p.BorneOut {
 			return true
-		case p.Addr.IsValid():
-			places[a.placeOf(peerid.Peer{ID: id, Addr: p.Addr})] = true
-		default:
+		}
+		for _, signer := range p.Signers {
+			members[signer.ID] = cmp.Or(members[signer.ID], signer.Addr)
+		}
+	}
+	places, unplaced := map[ring.Position]bool{}, 0
+	for id, addr := range members {
+		if addr.IsValid() {
+			places[a.placeOf(peerid.Peer{ID: id, Addr: addr})] = true
+		} else {
 			unplaced++
 		}
 	}

@@ -35,9 +35,10 @@ func (r *Replica) hearRestorer(request context.Context, from peerid.Peer, said *
 		a.hear(from.ID, said.Restoring)
 	}
 	if known {
-		borneOut := r.isBorneOut(from.ID, said.Alibis)
+		signers := r.missingSigners(from.ID, said.Alibis)
 		a.amend(from.ID, func(p *promise) {
-			p.heeded, p.Vouched, p.Addr, p.BorneOut = true, false, member.Addr, p.BorneOut || borneOut
+			p.heeded, p.Vouched, p.Addr = true, false, member.Addr
+			p.addSigners(signers)
 		})
 	}
 	r.keepPromise(from.ID)
@@ -49,7 +50,9 @@ func (r *Replica) inquire(ctx context.Context, caller peerid.Peer) {
 	// It may have entered the table meanwhile.
 	if known := r.presenceOf(caller) != wire.Stranger; vouched || known {
 		r.visits.awaited.amend(caller.ID, func(p *promise) {
-			p.heeded, p.Vouched, p.Addr, p.BorneOut = true, !known, caller.Addr, p.BorneOut && known
+			if p.heeded, p.Vouched, p.Addr = true, !known, caller.Addr; !known {
+				p.BorneOut, p.Signers = false, nil
+			}
 		})
 	} else {
 		r.visits.awaited.forget(caller.ID)

@@ -46,6 +46,15 @@ func TestWhatTheLastOfThreeRestoresIsFlagged(t *testing.T) {
 	})
 }
 
+func TestWhatTwoOfThreeRestoreIsFlagged(t *testing.T) {
+	inSecession(t, func(s *secession) {
+		s.crashes = 1
+		if err := s.searchWhileRestoring(); err != nil {
+			s.T.Fatal(err)
+		}
+	})
+}
+
 // The longer restoring takes, the rarer are the visits that would tell the replicas again.
 func TestTheFlagOfRestoringOutlastsRestartsAndReachesLiveSearches(t *testing.T) {
 	inSecession(t, func(s *secession) {
