@@ -2,11 +2,11 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -25,6 +25,9 @@ import (
 // It is safe for concurrent use.
 type awaited struct {
 	placeOf func(peerid.Peer) ring.Position
+	// polled is what polls are told, and byReplicas what a quorum of the partners have said in theirs.
+	polled     atomic.Pointer[awaitedSpans]
+	byReplicas atomic.Pointer[spans]
 
 	mu sync.Mutex
 	by map[peerid.ID]promise
@@ -120,14 +123,10 @@ func (a *awaited) postsAt(home ring.Position) map[peerid.ID][]posting.ID {
 // awaits reports whether records are being restored at a position.
 func (r *Replica) awaits(at ring.Position) bool {
 	a := &r.visits.awaited
-	if a.isEmpty() {
-		return false
+	if byReplicas := r.standsByForAwaited(at); byReplicas || a.isEmpty() {
+		return byReplicas
 	}
-	for member, vouched := range a.silent() {
-		if !vouched { // the sweep asks about the others
-			a.excuse(member.ID, r.presenceOf(member))
-		}
-	}
+	r.excuseAbsent()
 	isAwaited := func() bool { return a.at(at) || r.standInForLost(a.restorersAt(at), at) }
 	if !isAwaited() {
 		return false
@@ -138,6 +137,14 @@ func (r *Replica) awaits(at ring.Position) bool {
 		}
 	}
 	return isAwaited()
+}
+
+func (r *Replica) excuseAbsent() {
+	for member, vouched := range r.visits.awaited.silent() {
+		if !vouched { // the sweep asks about the others
+			r.visits.awaited.excuse(member.ID, r.presenceOf(member))
+		}
+	}
 }
 
 // standInForLost reports whether restorers who were away for a day make a quorum with holders who have stayed away.
@@ -201,16 +208,22 @@ func (p promise) silence() time.Duration { return min(time.Since(p.heard), time.
 
 func (p promise) hasLapsed() bool { return p.silence() > gapsKept }
 
-func (p promise) covers(at ring.Position) bool {
-	here := span{Lo: at, Hi: at}
-	return p.heeded && (p.Gaps.overlaps(here) || p.Homes.overlaps(here))
+func (p promise) within(asked span) (parts []span) {
+	for _, set := range [...]spans{p.Gaps, p.Homes} {
+		for _, s := range set {
+			if part, hit := overlap(s, asked); hit && p.heeded {
+				parts = append(parts, part)
+			}
+		}
+	}
+	return parts
 }
 
 func (a *awaited) restorersAt(at ring.Position) (members []peerid.ID) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for member, p := range a.by {
-		if p.covers(at) {
+		if len(p.within(span{Lo: at, Hi: at})) > 0 {
 			members = append(members, member)
 		}
 	}
@@ -246,30 +259,50 @@ func (a *awaited) compared(from peerid.ID, s span, lacking spans) {
 // at reports whether as many members as save a write are restoring a position. Fewer could flag any shard at will.
 // Keys that have had one place in turn count once.
 func (a *awaited) at(position ring.Position) bool {
+	return len(a.within(span{Lo: position, Hi: position})) > 0
+}
+
+// within returns where in a span that is so.
+func (a *awaited) within(asked span) spans {
 	a.dropLapsed()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	members := map[peerid.ID]netip.AddrPort{}
+	places := map[peerid.ID]ring.Position{}
+	placeOf := func(member peerid.Peer) ring.Position {
+		if _, placed := places[member.ID]; !placed {
+			if places[member.ID] = ring.Place("key", member.ID[:]); member.Addr.IsValid() {
+				places[member.ID] = a.placeOf(member)
+			}
+		}
+		return places[member.ID]
+	}
+	var claims []claim[ring.Position]
 	for id, p := range a.by {
-		if !p.covers(position) {
+		c := claim[ring.Position]{where: p.within(asked)}
+		if len(c.where) == 0 {
 			continue
 		}
-		if members[id] = p.Addr; p.BorneOut {
-			return true
-		}
+		c.voices = append(c.voices, placeOf(peerid.Peer{ID: id, Addr: p.Addr}))
 		for _, signer := range p.Signers {
-			members[signer.ID] = cmp.Or(members[signer.ID], signer.Addr)
+			c.voices = append(c.voices, placeOf(signer))
+		}
+		if p.BorneOut { // by two whose places were not kept
+			c.voices = append(c.voices, c.voices[0]+1, c.voices[0]+2)
+		}
+		claims = append(claims, c)
+	}
+	return claimedByQuorum(claims)
+}
+
+func (a *awaited) homesOf(which func(peerid.ID) bool) (homes []span) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for member, p := range a.by {
+		if len(p.Homes) > 0 && which(member) {
+			homes = append(homes, p.Homes...)
 		}
 	}
-	places, unplaced := map[ring.Position]bool{}, 0
-	for id, addr := range members {
-		if addr.IsValid() {
-			places[a.placeOf(peerid.Peer{ID: id, Addr: addr})] = true
-		} else {
-			unplaced++
-		}
-	}
-	return len(places)+unplaced >= ring.Quorum
+	return homes
 }
 
 func (a *awaited) dropLapsed() {

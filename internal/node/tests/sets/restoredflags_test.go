@@ -1,12 +1,14 @@
 package sets_test
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/overlay"
@@ -156,4 +158,36 @@ func TestAMemberThatHasBecomeAClientRestoresItsLastCopies(t *testing.T) {
 		time.Sleep(fewRestoredIn)
 		s.Expect("west", posts...)
 	})
+}
+
+// replaceReplicas has some of the word's replicas crash in turn while its restorers are away.
+// It returns an error if a whole answer then lacks posts.
+func (s *secession) replaceReplicas(crashes int) error {
+	_, posts := s.saveAPage()
+	s.noLoans.Store(true)
+	s.meet()
+	time.Sleep(time.Minute)
+	s.KillAll(s.side)
+	time.Sleep(time.Minute)
+	for _, replica := range s.rest[:crashes] {
+		s.Kill(replica)
+		for range 60 {
+			if time.Sleep(time.Second); s.WrongAnswers(s.rest[len(s.rest)-1], []string{"west"}, len(posts)) > 0 {
+				return errors.New("a whole answer lacks posts")
+			}
+		}
+	}
+	return nil
+}
+
+func TestTheFlagOfRestoringOutlastsTwoOfItsReplicas(t *testing.T) {
+	inSecession(t, func(s *secession) {
+		if err := s.replaceReplicas(2); err != nil {
+			s.T.Fatal(err)
+		}
+	})
+}
+
+func TestKnownBugTheFlagOfRestoringEndsWithThreeOfItsReplicas(t *testing.T) {
+	inSecession(t, func(s *secession) { knownbug.Always(s.T, func() error { return s.replaceReplicas(3) }) })
 }

@@ -1,0 +1,21 @@
+# Two crashes ended the flag of restoring
+
+**Found by** an independent, model-run test on 24 processes. It is fixed only in part.
+
+**How it showed.** Three members returned from their own side, had their words flagged, and went down. Then two replicas of one word crashed. About 15 s later, whole answers lacked its saved post.
+
+**Cause.** Restorers visit only the five replicas. Two stand-ins and two standbys gave four sure pages, and so outvoted the three that knew.
+
+**Fix.** A poll's reply says where the replica awaits something, and a standby flags what three do. Replicas go only by their own visitors, so no flag can keep itself alive, and each ends as soon as before.
+
+| Option | Why not, by reasoning |
+|---|---|
+| Visit the standbys too | Members that join ahead of them would still know nothing, and it takes two more comparisons for each visit. |
+| Replicas also flag what three fellows do | Four of them would bear each other out after the restoring had ended. |
+| A standby heeds two replicas | Two liars could then flag their shards. |
+
+**Cost.** An added field in a poll's reply, of up to 64 spans, which is sent only when the report changes. Beyond 64, a standby also flags what lies between some of them. It takes three upgraded replicas.
+
+**Left.** Once three of the replicas that were visited are gone, the flag ends until a restorer visits again. The remedy is for a new replica to copy its fellows' promises with their ages. We had no time to build that.
+
+**Tests.** `TestTheFlagOfRestoringOutlastsTwoOfItsReplicas` fails without the fix. `TestKnownBugTheFlagOfRestoringEndsWithThreeOfItsReplicas` shows what is left.
