@@ -15,6 +15,10 @@
 
 **What failed.** In the first test all replicas had joined after the member had left. They remembered neither it nor the dead, and flagged nothing. That case stays.
 
+For it we later built a replica that heeds any one member of its table for four minutes a day. The known bug's test then passed, and so did that of late terms with under three upgraded holders.
+But one liar then had a healthy word flagged, in `TestAlibisOfMembersWhoWereNotMissingFlagNothing`, since such a replica hears the same from both. Restoring that takes longer would still have had no flag. We undid it.
+Asking older neighbours about the lost holders is untried. It would give a liar that was away for a day the same hold on new replicas as on old ones.
+
 **Cost.** A search for each refused record, and one more walk to the member's children. A liar that has stayed away for a day can flag the ranges that have lost two holders.
 
 **Tests.** `TestWhatAMemberRestoresAfterADayAwayIsFlagged`. `TestKnownBugWhatAMemberRestoresAfterADayAwayIsLackingWithNoFlag` shows replicas that remember nothing.
