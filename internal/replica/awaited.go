@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -24,6 +25,9 @@ import (
 // It is safe for concurrent use.
 type awaited struct {
 	placeOf func(peerid.Peer) ring.Position
+	// polled is what polls are told, and byReplicas what a quorum of the partners have said in theirs.
+	polled     atomic.Pointer[awaitedSpans]
+	byReplicas atomic.Pointer[spans]
 
 	mu sync.Mutex
 	by map[peerid.ID]promise
@@ -35,7 +39,7 @@ type promise struct {
 	// Gaps are those that comparisons have found, and Homes those that it fills from other shards.
 	Gaps  spans `cbor:"1,keyasint,omitzero"`
 	Homes spans `cbor:"2,keyasint,omitzero"`
-	// BorneOut says that it speaks for a quorum.
+	// BorneOut says that it speaks for a quorum. Earlier versions kept that in place of Signers.
 	BorneOut bool `cbor:"3,keyasint,omitzero"`
 	// Posts has what some of the Homes lack. Others may bring that, after the member has left.
 	Posts map[ring.Position][]posting.ID `cbor:"4,keyasint,omitempty"`
@@ -43,7 +47,9 @@ type promise struct {
 	Addr netip.AddrPort `cbor:"5,keyasint,omitzero"`
 	// Vouched says that only its neighbours know it.
 	Vouched bool `cbor:"6,keyasint,omitzero"`
-	// heeded is false while they are being asked.
+	// Signers are the missing members of its side, for whom it speaks too.
+	Signers []peerid.Peer `cbor:"7,keyasint,omitempty"`
+	// heeded is false while its neighbours are being asked.
 	heeded bool
 	// excused is when it was last known to be away.
 	heard, excused time.Time
@@ -81,6 +87,15 @@ func (a *awaited) hearOfHome(from peerid.ID, at ring.Position, restoring bool, p
 	}
 }
 
+func (p *promise) addSigners(signers []peerid.Peer) {
+	for _, signer := range signers {
+		isIt := func(other peerid.Peer) bool { return other.ID == signer.ID }
+		if len(p.Signers) < wire.MaxAlibis && !slices.ContainsFunc(p.Signers, isIt) {
+			p.Signers = append(p.Signers, signer)
+		}
+	}
+}
+
 // maxListedHomes bounds a promise's Posts. Any other home is flagged until the member says otherwise.
 const maxListedHomes = 32
 
@@ -108,14 +123,10 @@ func (a *awaited) postsAt(home ring.Position) map[peerid.ID][]posting.ID {
 // awaits reports whether records are being restored at a position.
 func (r *Replica) awaits(at ring.Position) bool {
 	a := &r.visits.awaited
-	if a.isEmpty() {
-		return false
+	if byReplicas := r.standsByForAwaited(at); byReplicas || a.isEmpty() {
+		return byReplicas
 	}
-	for member, vouched := range a.silent() {
-		if !vouched { // the sweep asks about the others
-			a.excuse(member.ID, r.presenceOf(member))
-		}
-	}
+	r.excuseAbsent()
 	isAwaited := func() bool { return a.at(at) || r.standInForLost(a.restorersAt(at), at) }
 	if !isAwaited() {
 		return false
@@ -126,6 +137,14 @@ func (r *Replica) awaits(at ring.Position) bool {
 		}
 	}
 	return isAwaited()
+}
+
+func (r *Replica) excuseAbsent() {
+	for member, vouched := range r.visits.awaited.silent() {
+		if !vouched { // the sweep asks about the others
+			r.visits.awaited.excuse(member.ID, r.presenceOf(member))
+		}
+	}
 }
 
 // standInForLost reports whether restorers who were away for a day make a quorum with holders who have stayed away.
@@ -189,16 +208,22 @@ func (p promise) silence() time.Duration { return min(time.Since(p.heard), time.
 
 func (p promise) hasLapsed() bool { return p.silence() > gapsKept }
 
-func (p promise) covers(at ring.Position) bool {
-	here := span{Lo: at, Hi: at}
-	return p.heeded && (p.Gaps.overlaps(here) || p.Homes.overlaps(here))
+func (p promise) within(asked span) (parts []span) {
+	for _, set := range [...]spans{p.Gaps, p.Homes} {
+		for _, s := range set {
+			if part, hit := overlap(s, asked); hit && p.heeded {
+				parts = append(parts, part)
+			}
+		}
+	}
+	return parts
 }
 
 func (a *awaited) restorersAt(at ring.Position) (members []peerid.ID) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for member, p := range a.by {
-		if p.covers(at) {
+		if len(p.within(span{Lo: at, Hi: at})) > 0 {
 			members = append(members, member)
 		}
 	}
@@ -234,22 +259,50 @@ func (a *awaited) compared(from peerid.ID, s span, lacking spans) {
 // at reports whether as many members as save a write are restoring a position. Fewer could flag any shard at will.
 // Keys that have had one place in turn count once.
 func (a *awaited) at(position ring.Position) bool {
+	return len(a.within(span{Lo: position, Hi: position})) > 0
+}
+
+// within returns where in a span that is so.
+func (a *awaited) within(asked span) spans {
 	a.dropLapsed()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	places, unplaced := map[ring.Position]bool{}, 0
+	places := map[peerid.ID]ring.Position{}
+	placeOf := func(member peerid.Peer) ring.Position {
+		if _, placed := places[member.ID]; !placed {
+			if places[member.ID] = ring.Place("key", member.ID[:]); member.Addr.IsValid() {
+				places[member.ID] = a.placeOf(member)
+			}
+		}
+		return places[member.ID]
+	}
+	var claims []claim[ring.Position]
 	for id, p := range a.by {
-		switch {
-		case !p.covers(position):
-		case p.BorneOut:
-			return true
-		case p.Addr.IsValid():
-			places[a.placeOf(peerid.Peer{ID: id, Addr: p.Addr})] = true
-		default:
-			unplaced++
+		c := claim[ring.Position]{where: p.within(asked)}
+		if len(c.where) == 0 {
+			continue
+		}
+		c.voices = append(c.voices, placeOf(peerid.Peer{ID: id, Addr: p.Addr}))
+		for _, signer := range p.Signers {
+			c.voices = append(c.voices, placeOf(signer))
+		}
+		if p.BorneOut { // by two whose places were not kept
+			c.voices = append(c.voices, c.voices[0]+1, c.voices[0]+2)
+		}
+		claims = append(claims, c)
+	}
+	return claimedByQuorum(claims)
+}
+
+func (a *awaited) homesOf(which func(peerid.ID) bool) (homes []span) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for member, p := range a.by {
+		if len(p.Homes) > 0 && which(member) {
+			homes = append(homes, p.Homes...)
 		}
 	}
-	return len(places)+unplaced >= ring.Quorum
+	return homes
 }
 
 func (a *awaited) dropLapsed() {
