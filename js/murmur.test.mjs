@@ -259,10 +259,14 @@ test("a signature that only some runtimes take costs no other result", async () 
   lying(changing(({ results }) => results.push(neutralR)));
   const { results, partial, rejected } = await ann.search(heron);
   assert.deepEqual([results, partial, rejected], [[post], true, 1]);
-  lying(async () => new Response([neutralR, post].map((p) => `event: post\ndata: ${JSON.stringify(p)}\n\n`).join("")));
+  const posts = [neutralR, post].map((p) => `event: post\ndata: ${JSON.stringify(p)}\n\n`);
+  lying(async () => new Response(`${posts.join("")}event: current\ndata: {}\n\n`));
   const events = [];
-  for await (const { event } of ann.follow(heron)) events.push(event);
-  assert.deepEqual(events, ["rejected", "post"]);
+  for await (const { event } of ann.follow(heron)) {
+    events.push(event);
+    if (event === "current") break;
+  }
+  assert.deepEqual(events, ["rejected", "post", "current"]);
 });
 
 test("no call waits for ever on a silent link", async (t) => {
