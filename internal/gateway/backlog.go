@@ -112,9 +112,15 @@ func (b *backlog) recount(pending []api.PendingWrite, deletes bool) (terms int) 
 		}
 	}
 	for _, w := range pending {
-		if b.keys[w.Key] {
-			writing[w.Key] = true
+		if !b.keys[w.Key] {
+			continue
+		}
+		// An overruled write takes no upload, and gives up its place when another needs it, if it can.
+		switch writing[w.Key] = true; {
+		case !isOverruled(w):
 			count(w.ID, w.Kind == api.DeleteWrite, w.Text, w.Labels)
+		case !w.Cancellable:
+			count(w.ID, w.Kind == api.DeleteWrite, "", nil)
 		}
 	}
 	for w := range b.unanswered {

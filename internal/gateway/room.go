@@ -50,11 +50,13 @@ func (r room) submit(ctx context.Context, signed api.Prepared, record *posting.R
 	return outcome, err
 }
 
-// cancelOldestHeld gives up a write that its own key has since overruled, and that nobody can confirm here.
+// isOverruled reports whether a later act of its own key holds a write, which nobody can confirm here.
+func isOverruled(w api.PendingWrite) bool { return w.Held == api.ByPurge || w.Held == api.ByProfile }
+
 func (r room) cancelOldestHeld(ctx context.Context) bool {
 	pending, _ := r.peer.Pending(ctx) // a failed store takes no writes
 	for _, w := range pending {
-		if w.Cancellable && (w.Held == api.ByPurge || w.Held == api.ByProfile) {
+		if w.Cancellable && isOverruled(w) {
 			if _, err := r.peer.Cancel(ctx, w.ID); err == nil {
 				return true
 			}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -111,6 +112,30 @@ func TestHeldPostsGiveUpTheirPlacesInAFullOutbox(t *testing.T) {
 		other, fromOther := guest(w, gateway, 2)
 		if receipt, err := other.Publish(fromOther, api.Draft{Text: "ferry"}); receipt.State != api.Saved {
 			t.Errorf("another's post is %q: %v", receipt.State, err)
+		}
+	})
+}
+
+func TestHeldPostsDoNotLockTheirCallerOut(t *testing.T) {
+	world.InWorld(t, 5, 2000, func(t *testing.T, w *world.World) {
+		peer := w.Phone()
+		app, from := guest(w, newThrifty(peer.Node, newCallers(nil)), 0)
+		world.Must(app.Publish(from, api.Draft{Text: "tide"}))
+		world.Offline(peer, true)
+		for i := range 10 {
+			words := strings.Join(world.Numbered(fmt.Sprint("tide", i), 50), " ")
+			world.Must(app.Publish(from, api.Draft{Text: words}))
+		}
+		time.Sleep(time.Minute)
+		elsewhere, fromElsewhere := guest(w, newThrifty(w.Phone().Node, newCallers(nil)), 0)
+		world.Must(elsewhere.DeletePosts(fromElsewhere, api.Purge{All: true}))
+		world.Offline(peer, false)
+		time.Sleep(3 * time.Minute)
+		if pending := world.Must(peer.Pending(w.Ctx)); len(pending) != 10 || pending[0].Held != api.ByPurge {
+			t.Fatalf("pending: %+v", pending)
+		}
+		if receipt, err := app.Publish(from, api.Draft{Text: "ferry"}); receipt.State != api.Saved {
+			t.Errorf("a new post is %q: %v", receipt.State, err)
 		}
 	})
 }
