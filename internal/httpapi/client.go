@@ -29,18 +29,18 @@ const (
 
 // Client talks to a running peer. It is safe for concurrent use.
 type Client struct {
-	address   string
 	transport *http.Transport
 	http      *http.Client
 	// impostor is the error for an address at which something answers that cannot prove the token.
-	impostor error
-	// dir, if set, has the token of a peer that has restarted.
-	dir string
+	impostor func() error
+	// dir, if set, has the token of a peer that has restarted. isDirect says that its address there is the one to use.
+	dir      string
+	isDirect bool
 	// signs keeps the token from being sent.
 	signs bool
 
-	mu    sync.Mutex
-	token string
+	mu             sync.Mutex
+	address, token string
 }
 
 var _ api.Peer = (*Client)(nil)
@@ -60,7 +60,11 @@ func NewClient(address, token string) *Client {
 }
 
 // Address is the HOST:PORT of the API.
-func (c *Client) Address() string { return c.address }
+func (c *Client) Address() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.address
+}
 
 // Token is the secret that the client shares with its peer.
 func (c *Client) Token() string {
@@ -70,7 +74,7 @@ func (c *Client) Token() string {
 }
 
 // PageURL opens the web page. The token is in the fragment, which a browser never sends anywhere.
-func (c *Client) PageURL() string { return "http://" + c.address + "/#token=" + c.Token() }
+func (c *Client) PageURL() string { return "http://" + c.Address() + "/#token=" + c.Token() }
 
 // Close drops the client's idle connections. The peer goes on running.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
@@ -163,7 +167,7 @@ func Call[Reply any](ctx context.Context, c *Client, method, path string, body a
 		return reply, c.unreachable(ctx, err)
 	}
 	if err := json.Unmarshal(data, &reply); err != nil {
-		return reply, fmt.Errorf("%s is not a Murmur peer: %w", c.address, err)
+		return reply, fmt.Errorf("%s is not a Murmur peer: %w", c.Address(), err)
 	}
 	return reply, nil
 }
@@ -177,7 +181,7 @@ func (c *Client) open(ctx context.Context, method, path string, body any) (io.Re
 			return nil, api.Errorf(api.ErrInvalid, "%w", err)
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.address+path, bytes.NewReader(payload))
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.findAddress()+path, bytes.NewReader(payload))
 	if err != nil {
 		return nil, api.Errorf(api.ErrInvalid, "%w", err)
 	}
@@ -195,7 +199,7 @@ func (c *Client) open(ctx context.Context, method, path string, body any) (io.Re
 	var failure ErrorBody
 	data, _ := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes)) // a short read fails just below
 	if json.Unmarshal(data, &failure) != nil || failure.Error.Code == "" {
-		return nil, fmt.Errorf("%s answered %s, and not as a Murmur peer does", c.address, response.Status)
+		return nil, fmt.Errorf("%s answered %s, and not as a Murmur peer does", c.Address(), response.Status)
 	}
 	return nil, failure.decode()
 }
@@ -228,10 +232,10 @@ func (c *Client) unreachable(ctx context.Context, cause error) error {
 		return ctx.Err()
 	}
 	if errors.Is(cause, errNoProof) {
-		return c.impostor
+		return c.impostor()
 	}
 	// The cause can be tested for, but is left out of the message, which members read.
-	return api.Errorf(errors.Join(ErrUnreachable, cause), "%v at %s", ErrUnreachable, c.address)
+	return api.Errorf(errors.Join(ErrUnreachable, cause), "%v at %s", ErrUnreachable, c.Address())
 }
 
 func pageQuery(request api.Request) string {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -38,9 +39,23 @@ func Dial(dir string) (*Client, error) {
 		return nil, err
 	}
 	client := NewClient(address, token)
-	client.dir, client.transport.DialContext = dir, client.dialProven
-	client.impostor = fmt.Errorf("%w: what listens at %s is not the peer of %s, or is an older version that needs a restart", ErrUnreachable, address, dir)
+	client.dir, client.isDirect, client.transport.DialContext = dir, true, client.dialProven
+	client.impostor = func() error {
+		return fmt.Errorf("%w: what listens at %s is not the peer of %s, or is an older version that needs a restart",
+			ErrUnreachable, client.Address(), dir)
+	}
 	return client, nil
+}
+
+// findAddress follows a peer that has restarted on another port.
+func (c *Client) findAddress() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.isDirect {
+		newer, _ := ReadLine(c.dir, AddressFile) // a stopped peer has none
+		c.address = cmp.Or(newer, c.address)
+	}
+	return c.address
 }
 
 // DialAt is Dial for a peer that is reached at another address than its own, as through a tunnel.
@@ -58,8 +73,10 @@ func DialAt(dir, address string) (*Client, error) {
 func DialWith(address, token, source string) *Client {
 	client := NewClient(address, token)
 	client.signs = true
-	client.impostor = api.Errorf(ErrUnauthorized, "what listens at %s does not know the token in %s, "+
-		"or is an older version that needs a restart\nA peer has a new token after each start", address, source)
+	client.impostor = func() error {
+		return api.Errorf(ErrUnauthorized, "what listens at %s does not know the token in %s, "+
+			"or is an older version that needs a restart\nA peer has a new token after each start", address, source)
+	}
 	return client
 }
 

@@ -54,7 +54,7 @@ func (c *Client) dialProven(ctx context.Context, network, address string) (net.C
 		}
 		return http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxBodyBytes)), request)
 	})
-	if err == nil && prover != c.address {
+	if err == nil && prover != address {
 		err = errNoProof
 	}
 	if err != nil {
@@ -68,7 +68,7 @@ type roundTrip func(*http.Request) (*http.Response, error)
 
 // challenge returns the address of the peer that gave a true proof, and the nonce that it offered.
 func (c *Client) challenge(ctx context.Context, send roundTrip) (prover, nonce string, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, "http://"+c.address+"/v1/status", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, "http://"+c.Address()+"/v1/status", nil)
 	if err != nil {
 		return "", "", err
 	}

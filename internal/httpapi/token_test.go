@@ -91,6 +91,25 @@ func TestAClientOfAFolderOutlastsARestart(t *testing.T) {
 	}
 }
 
+func TestAClientOfAFolderFollowsItsPeerToAnotherPort(t *testing.T) {
+	server := listenOn(t, t.TempDir(), "127.0.0.1:0")
+	client, err := Dial(server.dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	server.Close()
+	listenOn(t, t.TempDir(), client.Address()) // another's peer takes the port
+	draft := api.Draft{Text: "hello"}
+	if _, err := client.Publish(t.Context(), draft); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("before the restart: %v", err)
+	}
+	listenOn(t, server.dir, "127.0.0.1:0")
+	if _, err := client.Publish(t.Context(), draft); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAStartThatFailsLeavesTheToken(t *testing.T) {
 	server := listenOn(t, t.TempDir(), "127.0.0.1:0")
 	if _, err := Listen(server.dir, server.Client().Address(), Config{}); err == nil {
