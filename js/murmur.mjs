@@ -140,6 +140,18 @@ async function withinTheRate(ask) {
 const withoutNulls = (draft) =>
   /** @type {any} */ (Object.fromEntries(Object.entries(draft ?? {}).filter(([, value]) => value !== null)));
 
+/**
+ * Spells a payload as a record's is read, since base64 has several spellings, such as with line breaks.
+ * @type {(payload?: string) => string}
+ */
+function canonical(payload = "") {
+  try {
+    return base64Of(bytesOf(payload.trim()));
+  } catch {
+    throw invalid("the payload is not base64, or is too long");
+  }
+}
+
 /** @returns {Memory} */
 function forThisRun() {
   const items = new Map();
@@ -238,7 +250,7 @@ export class Gateway {
   };
 
   /**
-   * Yields the events of a live search, as docs/api.md lists them, until the signal or the gateway ends it.
+   * Yields the events of a live search, as docs/api.md lists them. It ends after a final error event, or else throws.
    * The event "rejected" stands for a post that is left out.
    * @param {string} query
    * @param {{signal?: AbortSignal, resume?: string}} [options]
@@ -247,13 +259,16 @@ export class Gateway {
   async *follow(query, { signal, resume } = {}) {
     const matches = matcher(query, this.key);
     const reply = request(this.#url("/v1/search/live", { q: query, as: this.key, resume }), { signal });
+    let mayEnd = false;
     for await (const { event, data } of serverSentEvents(reply)) {
       const [post] = event === "post" ? await this.#posts([data]) : [];
       const { id, since, until, only_late, error } = data;
+      mayEnd = event === "error" && error?.code !== "unavailable";
       if (event !== "post") yield { event, id, since, until, only_late, error };
       else if (post && matches(post, await this.#bearersFor([post], matches))) yield { event, post };
       else yield { event: "rejected" };
     }
+    if (!mayEnd) throw unreachable("the gateway has ended the stream");
   }
 
   /**
@@ -261,7 +276,8 @@ export class Gateway {
    * @type {(draft: {text?: string, labels?: string[], payload?: string, time?: Date | string}) => Promise<Receipt>}
    */
   publish = async (draft) => {
-    const { text = "", labels = [], payload = "", time: given } = withoutNulls(draft);
+    const { text = "", labels = [], payload: spelled, time: given } = withoutNulls(draft);
+    const payload = canonical(spelled);
     const time = given ? new Date(given) : undefined;
     if (time && isNaN(Number(time))) throw invalid("the time is no date");
     const { outcome, signed, record } = await this.#write(
@@ -305,10 +321,11 @@ export class Gateway {
    * @type {(draft: ProfileDraft | null) => Promise<{state: string, version: number}>}
    */
   setProfile = async (draft) => {
-    const { username = "", display_name = "", bio = "", payload = "" } = withoutNulls(draft);
+    const { username = "", display_name = "", bio = "", payload } = withoutNulls(draft);
     if (draft !== null && !username) throw invalid("a profile needs a username, and null removes it");
-    const wanted = { username: username.trim().replace(/^@/, ""), display_name, bio, payload };
-    const write = { profile: draft ? wanted : { remove: true } };
+    const typed = username.replace(/^[\s\x85]+|[\s\x85]+$/g, "");
+    const wanted = { username: typed.replace(/^@/, ""), display_name, bio, payload: canonical(payload) };
+    const write = { profile: draft ? { ...wanted, username: typed } : { remove: true } };
     const seen = this.#seen(String(this.key));
     const { outcome, record } = await this.#write(write, kinds.profile, (record) => {
       const { version, ...fields } = readProfile(record);

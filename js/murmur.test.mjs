@@ -88,6 +88,31 @@ test("a proxy's login page and a broken stream are unreachable", async () => {
   await assert.rejects(ann.follow(heron).next(), { code: "unreachable" });
 });
 
+test("a stream never ends without an error", async () => {
+  for (const [code, end] of [
+    ["unavailable", "unreachable"],
+    ["invalid", "done"],
+  ]) {
+    lying(async () => new Response(`event: error\ndata: ${JSON.stringify({ error: { code } })}\n\n`));
+    const stream = ann.follow(heron);
+    assert.deepEqual((await stream.next()).value.error, { code });
+    const last = stream.next().then(({ done }) => done && "done");
+    assert.equal(await last.catch((error) => error.code), end);
+  }
+});
+
+test("an app's own odd input is no forgery", async () => {
+  const dee = await connect(url, { keys: await newKeys() });
+  const id = await saved(dee.publish({ text: "wrapped", payload: "AQID\r\nBB==\n" }));
+  assert.equal((await ann.post(id)).results[0].payload, "AQIDBA==");
+  await dee.setProfile({ username: " @dee\x85", display_name: " Dee ", bio: " \n", payload: "AQID\nBA==" });
+  await assert.rejects(dee.publish({ text: "bad", payload: "?" }), { code: "invalid" });
+  await assert.rejects(dee.publish({ text: "half \ud83d" }), { code: "invalid" });
+  await assert.rejects(dee.setProfile({ username: "@ dee" }), { code: "invalid" });
+  await dee.setProfile({ username: "@@dee" });
+  assert.equal((await ann.profile(String(dee.key))).results[0].username, "@dee"); // as on a peer
+});
+
 test("a stream says that it has skipped only late posts", async () => {
   lying(async () => new Response('event: skipped\ndata: {"only_late": true}\n\n'));
   assert.equal((await ann.follow(heron).next()).value.only_late, true);
