@@ -13,7 +13,8 @@ import (
 	"github.com/murmur-search/murmur/internal/text"
 )
 
-var errFaltering = api.Errorf(api.ErrUnavailable, "too few replicas answer; the live search goes on, and will catch up")
+var errFaltering = api.Errorf(api.ErrUnavailable,
+	"too few replicas answer, or this peer is busy; the live search goes on, and will catch up")
 
 // Watch yields a query's newest matches, oldest first, and then all that happens to those and to newer ones.
 func (r *Reader) Watch(ctx context.Context, request api.Request, me Me) iter.Seq2[api.Event, error] {
@@ -48,15 +49,31 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 	var plannedAt time.Time
 	changes := slices.ContainsFunc(search, canChange)
 	me, hasUnmuted := notingUnmutes(me)
-	bill, isAnother := readBill{expected: len(search)}, changesOfMe(search, me)
+	isAnother := changesOfMe(search, me)
 	hasChanged := func() bool { return isAnother() || hasUnmuted() || hasNewAlias() }
-	w := newWatch(r.Verifier.Now, r.postOf, func(q quest) (f finding) {
-		f, bill = r.inTurn(ctx, p, q, bill)
-		return f
+	bill, billForID := &readBill{vigil: v, expected: len(search)}, &readBill{vigil: v, expected: len(search)}
+	w := newWatch(r.Verifier.Now, r.postOf, func(q quest) finding {
+		if q.low == q.high { // a feed reads only that author's shard
+			return r.inTurn(ctx, p, q, billForID)
+		}
+		return r.inTurn(ctx, p, q, bill)
 	})
-	w.stalls = func() {
-		if ctx.Err() == nil && !yield(api.Event{}, errFaltering) {
+	say := func(event api.Event, err error) {
+		if ctx.Err() == nil && !yield(event, err) {
 			cancel()
+		}
+	}
+	w.stalls = func() { say(api.Event{}, errFaltering) }
+	billForID.waited = w.waited
+	bill.waited = func(behindOthers bool) {
+		w.waited(behindOthers)
+		tips, _ := v.report()
+		for _, event := range w.heedInLine(tips) {
+			say(event, nil)
+		}
+		// The read will answer those tips, unless it goes by names that were looked up before them.
+		if !changes {
+			w.readBegan = w.now()
 		}
 	}
 	if request.Resume != nil {
@@ -92,8 +109,8 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 		if w.endPass() {
 			v.post(ctx, w.now().Sub(w.passedAt))
 		}
-		r.streamPace().pay(ctx, bill.owed, api.DefaultLimit)
-		if bill.owed = 0; !async.Sleep(ctx, time.Until(next)) || !r.rest(ctx, w, v, hasChanged) {
+		bill.pay(ctx, 0, api.DefaultLimit)
+		if !async.Sleep(ctx, time.Until(next)) || !r.rest(ctx, w, v, hasChanged, say) {
 			break
 		}
 	}
@@ -101,7 +118,9 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 }
 
 // rest waits until a stream has a reason for a turn, and reports false if it has ended instead.
-func (r *Reader) rest(ctx context.Context, w *watch, v *vigil, hasChanged func() bool) bool {
+func (r *Reader) rest(
+	ctx context.Context, w *watch, v *vigil, hasChanged func() bool, say func(api.Event, error),
+) bool {
 	for {
 		tips, covered := v.report()
 		if hasChanged() {
@@ -116,6 +135,10 @@ func (r *Reader) rest(ctx context.Context, w *watch, v *vigil, hasChanged func()
 		pause := w.rest()
 		if pause <= 0 {
 			return true
+		}
+		// To read only to end a spell of waiting would put it in line again, and so begin the next.
+		if w.inLine = 0; w.faltering {
+			say(w.becomeCurrent(), nil)
 		}
 		select {
 		case <-v.stirred:

@@ -104,10 +104,13 @@ func (l *lookout) fill(ctx context.Context, failed peerid.ID) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	// Nobody will tell of what came before the watch did.
-	if covered := len(l.seats) >= wanted; covered != l.covered {
-		l.covered = covered
-		l.tip(reason{})
+	switch {
+	case ctx.Err() != nil: // it has been stopped
+	case len(l.seats) < wanted:
+		l.standDown()
+	case !l.covered:
+		l.covered = true
+		l.tip(reason{}) // nobody will tell of what came before the watch did
 	}
 }
 
@@ -132,7 +135,9 @@ func (l *lookout) sitAt(ctx context.Context, holders lease.Set, tried []peerid.I
 
 // ask takes silence for a refusal.
 func (s *seat) ask(ctx context.Context, request wire.Watch) wire.WatchState {
-	s.pay(ctx, watchBytes)
+	if s.pay(ctx, watchBytes); ctx.Err() != nil {
+		return wire.WatchRefused
+	}
 	ctx, cancel := context.WithTimeout(ctx, Deadline+s.LinkGrace())
 	defer cancel()
 	s.mu.Lock()

@@ -24,8 +24,13 @@ type streamPace struct {
 	bytes *rate.Limiter
 	// Turns within a factor of two in size queue in one line, so that they do not all fall due together.
 	// The lines pay a read each by turns, so that a long turn does not hold up short ones.
-	lines [bits.UintSize]chan struct{}
+	// Streams that holders watch for seldom read, and queue apart from those that never stop.
+	lines, watchedLines lines
+	// lookouts counts those of all streams.
+	lookouts atomic.Int64
 }
+
+type lines [bits.UintSize]chan struct{}
 
 func newStreamPace(budgetBitsPerSecond int) *streamPace {
 	pace := &streamPace{bytes: rate.NewLimiter(rate.Inf, 0)}
@@ -34,20 +39,31 @@ func newStreamPace(budgetBitsPerSecond int) *streamPace {
 		pace.bytes = rate.NewLimiter(rate.Limit(perSecond), max(int(perSecond/4), costOf(api.MaxLimit)))
 	}
 	for i := range pace.lines {
-		pace.lines[i] = make(chan struct{}, 1)
+		pace.lines[i], pace.watchedLines[i] = make(chan struct{}, 1), make(chan struct{}, 1)
 	}
 	return pace
 }
 
+// mostLookouts take half of the share to renew their watches. More would leave too little for reads.
+func (p *streamPace) mostLookouts() float64 {
+	return float64(p.bytes.Limit()) / 2 / watchBytes * seatTurn.Seconds()
+}
+
 // pay waits until the share allows some reads, of which the first is for want results.
 func (p *streamPace) pay(ctx context.Context, reads, want int) {
-	line := p.lines[bits.Len(uint(reads))]
+	p.payIn(ctx, &p.lines, reads, want, func() {})
+}
+
+// payIn calls first once it has nobody before it in its line.
+func (p *streamPace) payIn(ctx context.Context, among *lines, reads, want int, first func()) {
+	line := among[bits.Len(uint(reads))]
 	select {
 	case line <- struct{}{}:
 		defer func() { <-line }()
 	case <-ctx.Done():
 		return
 	}
+	first()
 	for cost := costOf(want); reads > 0; reads, cost = reads-1, readBytes {
 		if !async.Sleep(ctx, p.bytes.ReserveN(time.Now(), cost).Delay()) {
 			return
@@ -60,13 +76,44 @@ func costOf(want int) int {
 	return readBytes + readBytes*max(want-api.DefaultLimit, 0)/(api.MaxLimit-api.DefaultLimit)
 }
 
-// readBill is what a stream pays before its next quest: the reads that it expects, and those that the last made beyond what was expected.
-type readBill struct{ expected, owed int }
+// readBill is what a stream pays before its next quest: the reads that it expects, and those that the last made beyond
+// what was expected.
+type readBill struct {
+	vigil          *vigil
+	expected, owed int
+	// waited is called after each turnEvery of a wait.
+	waited func(behindOthers bool)
+}
+
+// pay settles what is owed, and some more reads. It queues in the background, since waited may block on a client.
+func (b *readBill) pay(ctx context.Context, reads, want int) {
+	if reads, b.owed = reads+b.owed, 0; reads == 0 {
+		return
+	}
+	pace, paid := b.vigil.streamPace(), make(chan struct{})
+	among := &pace.lines
+	if b.vigil.isPosted() {
+		among = &pace.watchedLines
+	}
+	var isFirst atomic.Bool
+	go func() {
+		defer close(paid)
+		pace.payIn(ctx, among, reads, want, func() { isFirst.Store(true) })
+	}()
+	for {
+		select {
+		case <-paid:
+			return
+		case <-time.After(turnEvery):
+			b.waited(!isFirst.Load())
+		}
+	}
+}
 
 // inTurn runs a live search's quest once their share of the upload allows. Its time begins only then.
-// It pays beforehand, or many streams would overshoot together, and returns the next bill.
-func (r *Reader) inTurn(ctx context.Context, p plan, q quest, bill readBill) (finding, readBill) {
-	r.streamPace().pay(ctx, bill.expected+bill.owed, q.want)
+// It pays beforehand, or many streams would overshoot together.
+func (r *Reader) inTurn(ctx context.Context, p plan, q quest, bill *readBill) finding {
+	bill.pay(ctx, bill.expected, q.want)
 	var reads atomic.Int64
 	reading := q.reading
 	q.reading = func() {
@@ -79,5 +126,6 @@ func (r *Reader) inTurn(ctx context.Context, p plan, q quest, bill readBill) (fi
 	f := p.run(within, q)
 	*q.stride = q.stride.after(f, time.Since(began), r.LinkGrace())
 	made := max(int(reads.Load()), 1)
-	return f, readBill{expected: made, owed: max(made-bill.expected, 0)}
+	bill.expected, bill.owed = made, max(made-bill.expected, 0)
+	return f
 }

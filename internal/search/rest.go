@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 )
@@ -84,7 +85,7 @@ func (w *watch) endPass() bool {
 // rest returns how long the stream can do without a turn, if its holders would tell it of news.
 // It is not positive if it cannot.
 func (w *watch) rest() time.Duration {
-	now, untold := w.now(), w.told == nil || len(w.news)+len(w.events) > 0
+	now, untold := w.now(), !w.opened || len(w.news)+len(w.events) > 0
 	if untold || w.crowded || w.sampling || w.headFailures+w.sweepFailures > 0 || now.Before(w.passedAt) {
 		return 0
 	}
@@ -111,14 +112,38 @@ func (w *watch) rest() time.Duration {
 // readTipped stands in for a turn, and looks only for the records that tips have named.
 func (w *watch) readTipped(now time.Time) turn {
 	for _, id := range w.tipped {
-		f := w.read(quest{low: id, high: id, want: 1})
-		if w.take(f); !f.whole() {
+		if !w.lookFor(id, now) {
 			w.headFailures++
 			break
 		}
-		w.reasons = slices.DeleteFunc(w.reasons, func(r reason) bool { return r.id == id && !r.at.After(now) })
 	}
-	w.tipped = nil
+	w.tipped, w.inLine = nil, 0
 	w.reads.Store(0)
 	return turn{events: w.takeEvents(), pause: turnEvery}
+}
+
+// heedInLine takes the tips that come while a long read waits for upload, and looks for one record that they name.
+func (w *watch) heedInLine(tips []reason) []api.Event {
+	for _, tip := range tips {
+		w.hear(tip)
+	}
+	now := w.now()
+	isDue := func(r reason) bool { return r.id != posting.ID{} && !r.at.After(now) && w.stands(r) }
+	i := slices.IndexFunc(w.reasons, isDue)
+	if i < 0 || !w.opened || w.sparesReplicas() || w.headReads <= fewAuthors {
+		return nil
+	}
+	began, reads := w.readBegan, w.reads.Load() // these are the long read's
+	w.lookFor(w.reasons[i].id, now)
+	w.readBegan = began
+	w.reads.Store(reads)
+	return w.takeEvents()
+}
+
+func (w *watch) lookFor(id posting.ID, now time.Time) (ok bool) {
+	f := w.read(quest{low: id, high: id, want: 1})
+	if w.take(f); f.whole() {
+		w.reasons = slices.DeleteFunc(w.reasons, func(r reason) bool { return r.id == id && !r.at.After(now) })
+	}
+	return f.whole()
 }

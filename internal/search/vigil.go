@@ -21,7 +21,9 @@ type vigil struct {
 	// stirred is signalled when there is a tip, or a lookout has lost its holders.
 	stirred chan struct{}
 	// paying lets one lookout at a time queue for upload, so that a thousand do not hold up other streams.
+	// It guards credit, which is what has been paid for and not yet used.
 	paying chan struct{}
+	credit int
 	work   sync.WaitGroup
 
 	// mu guards what follows, and the fields of the lookouts that say so.
@@ -31,8 +33,11 @@ type vigil struct {
 	// busy says that a read of this pass has met relays, open lanes or a swamped home.
 	// News there never stops, and their holders are spared.
 	busy bool
-	// posted says that the last pass did not, so that all its shards have lookouts.
-	posted bool
+	// posted says that all the shards of the last pass have lookouts, and started counts those that run.
+	posted  bool
+	started int
+	// readsToGo must be made before it tries again, once it has stood down.
+	readsToGo int
 	// tiplessUntil is when all holders send tips again.
 	tiplessUntil time.Time
 }
@@ -62,6 +67,7 @@ func noteRead(ctx context.Context, g *gather, got *gathered) {
 	if v.lookouts[what] == nil {
 		v.lookouts[what], v.posted = &lookout{vigil: v, what: what}, false
 	}
+	v.readsToGo = max(v.readsToGo-1, 0)
 	l := v.lookouts[what]
 	l.readAt, l.holders, l.wanted = time.Now(), holders, max(g.NeedsToConfirm(), ring.Quorum)
 }
@@ -80,19 +86,54 @@ func noteSkippedHome(ctx context.Context) {
 func (v *vigil) post(ctx context.Context, ago time.Duration) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for what, l := range v.lookouts {
-		switch needless := v.busy || time.Since(l.readAt) > ago+unreadFor; {
-		case needless:
-			if delete(v.lookouts, what); l.stop != nil {
-				l.stop()
-			}
-		case l.stop == nil:
+	v.dismiss(func(l *lookout) bool { return v.busy || time.Since(l.readAt) > ago+unreadFor })
+	v.posted, v.busy = !v.busy && v.readsToGo == 0 && v.canAfford(), false
+	for _, l := range v.lookouts {
+		if v.posted && l.stop == nil {
 			var its context.Context
 			its, l.stop = context.WithCancel(ctx)
-			v.work.Go(func() { l.run(its) })
+			v.started++
+			v.streamPace().lookouts.Add(1)
+			v.work.Go(func() {
+				defer v.streamPace().lookouts.Add(-1)
+				l.run(its)
+			})
 		}
 	}
-	v.posted, v.busy = !v.busy, false
+}
+
+// canAfford reports whether the upload allows its lookouts. Only a feed that has none yet is turned away. It needs mu.
+func (v *vigil) canAfford() bool {
+	pace := v.streamPace()
+	return v.started > 0 || len(v.lookouts) <= fewAuthors || float64(pace.lookouts.Load()) < pace.mostLookouts()
+}
+
+// dismiss needs mu.
+func (v *vigil) dismiss(which func(*lookout) bool) {
+	for what, l := range v.lookouts {
+		if !which(l) {
+			continue
+		}
+		if delete(v.lookouts, what); l.stop != nil {
+			l.stop()
+			v.started--
+		}
+	}
+}
+
+// standDown gives up all watches once one shard has too few. The stream cannot rest, so they would only keep upload and
+// holders' room from streams that could. The next try waits for turns, not for a time, so that tries take no more of a
+// crowded upload than of a free one. It needs mu.
+func (v *vigil) standDown() {
+	v.posted, v.readsToGo = false, len(v.lookouts)*int(seatTurn/turnEvery)
+	v.dismiss(func(*lookout) bool { return true })
+	v.tip(reason{})
+}
+
+func (v *vigil) isPosted() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.posted
 }
 
 // report returns the tips since the last call, and whether any news would bring another.
@@ -119,11 +160,15 @@ func (v *vigil) tip(r reason) {
 	}
 }
 
-// pay waits until the streams' share of the upload allows some bytes.
+// pay waits until the streams' share of the upload allows some bytes. It takes a read's worth at each turn, as those
+// who read do, or its watches would lapse behind them.
 func (v *vigil) pay(ctx context.Context, bytes int) {
 	select {
 	case v.paying <- struct{}{}:
-		_ = v.streamPace().bytes.WaitN(ctx, bytes) // it fails only when the stream ends
+		if v.credit -= bytes; v.credit < 0 {
+			_ = v.streamPace().bytes.WaitN(ctx, readBytes) // it fails only when the lookout ends
+			v.credit += readBytes
+		}
 		<-v.paying
 	case <-ctx.Done():
 	}

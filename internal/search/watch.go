@@ -76,6 +76,8 @@ type watch struct {
 	headFailures, sweepFailures        int
 	// behindSince is when the first turn began that has not read its head and catch-up yet, if there is one.
 	behindSince time.Time
+	// inLine is how long it has waited for upload since it was last known to have all the news.
+	inLine time.Duration
 	// faltering says that failures have been reported, and told is the horizon that was, if any.
 	faltering bool
 	told      *posting.ID
@@ -92,6 +94,8 @@ type watch struct {
 	news   []*posting.Record
 	events []api.Event
 	reads  atomic.Int64
+	// readBegan is a time before which the present read has asked nothing. find may move it on while it waits.
+	readBegan time.Time
 }
 
 // turn is what to say, and how long to wait. falters comes after the events.
@@ -125,15 +129,16 @@ func (w *watch) turn() (t turn) {
 		w.behindSince = now
 	}
 	reached, ok := w.readHead(now)
+	wasHeldUp := w.inLine > lookBackEvery
 	if ok {
-		w.behindSince = time.Time{}
+		w.behindSince, w.inLine = time.Time{}, 0
 	}
 	w.headReads = int(w.reads.Swap(0))
 	period := time.Duration(w.headReads) * turnPerRead
 	w.slow = period > lookBackEvery
 	w.headFailures = (w.headFailures + 1) * btoi(!ok)
 	switch {
-	case ok && w.slow:
+	case ok && (w.slow || wasHeldUp):
 		t.meanwhile = func() { w.lookBack(now, reached) }
 	case ok:
 		w.lookBack(now, reached)
@@ -148,15 +153,36 @@ func (w *watch) turn() (t turn) {
 	case !w.opened || max(w.headFailures, w.sweepFailures) >= faltersAfter || w.isOverdue():
 		t.falters, w.faltering, w.told = !w.faltering, true, nil
 	case ok && (w.told == nil || *w.told != w.horizon):
-		w.faltering, w.told = false, new(w.horizon)
-		t.events = append(t.events, api.Event{Kind: api.EventCurrent, Since: timeOf(w.horizon)})
+		t.events = append(t.events, w.becomeCurrent())
 	}
 	return t
 }
 
-// isOverdue reports whether posts may have become due while its reads dragged on. Those of many shards always do.
+func (w *watch) becomeCurrent() api.Event {
+	w.faltering, w.told = false, new(w.horizon)
+	return api.Event{Kind: api.EventCurrent, Since: timeOf(w.horizon)}
+}
+
+// isOverdue reports whether posts may have become due while it stood in line, or while its reads dragged on.
+// Those of many shards always do.
 func (w *watch) isOverdue() bool {
-	return w.opened && !w.slow && !w.behindSince.IsZero() && w.now().Sub(w.behindSince) > settledAfter
+	drags := !w.slow && !w.behindSince.IsZero() && w.now().Sub(w.behindSince) > settledAfter
+	return w.opened && (drags || w.inLine > settledAfter)
+}
+
+// waited notes a turnEvery in line for upload. A stream of many shards is excused the time that its own reads take.
+func (w *watch) waited(behindOthers bool) {
+	if behindOthers || !w.slow {
+		w.inLine += turnEvery
+	}
+	w.ownUpIfOverdue()
+}
+
+func (w *watch) ownUpIfOverdue() {
+	if w.stalls != nil && !w.faltering && w.told != nil && w.isOverdue() {
+		w.faltering, w.told = true, nil
+		w.stalls()
+	}
 }
 
 func (w *watch) takeEvents() (events []api.Event) {
@@ -338,10 +364,7 @@ func (w *watch) lookAtStrays(now time.Time) {
 }
 
 func (w *watch) read(q quest) finding {
-	if w.stalls != nil && !w.faltering && w.told != nil && w.isOverdue() {
-		w.faltering, w.told = true, nil
-		w.stalls()
-	}
+	w.ownUpIfOverdue()
 	if q.stride = &w.short; q.want > api.DefaultLimit {
 		q.stride = &w.long
 	}
@@ -357,11 +380,11 @@ func (w *watch) read(q quest) finding {
 		q.held, checked = q.held[:most], q.held[most].ID.Next()
 	}
 	q.reading = func() { w.reads.Add(1) }
-	began := w.now()
+	w.readBegan = w.now()
 	f := w.find(q)
 	// A union reaches further down than a page. Deletes are looked for only among the posts that are held.
 	if f.floor = higher(f.floor, checked); f.sure() {
-		w.notePass(began, q.high, f.floor)
+		w.notePass(w.readBegan, q.high, f.floor)
 	}
 	return f
 }
