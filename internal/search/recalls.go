@@ -10,9 +10,10 @@ import (
 )
 
 // RecallsBy returns an author's tombstones that came before their posts, and whether those are sure to be all.
-// A caller with a deadline gets one try. Any other waits as long as its link needs.
+// A caller whose deadline has no room for two tries gets one. Any other waits as long as its link needs.
 func (r *Reader) RecallsBy(ctx context.Context, author posting.Key) (recalls []*posting.Record, whole bool) {
-	_, hurried := ctx.Deadline()
+	end, ends := ctx.Deadline()
+	hurried := ends && time.Until(end) < 2*Deadline+stride{}.shorter().grace()
 	home, q := shard.Author(author, shard.Recalls), quest{high: shard.Top(), want: api.DefaultLimit}
 	// No limit shortens a page of tombstones. So those that a failed try has glimpsed say where the next pages end.
 	var glimpsed []*posting.Record
