@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
 )
@@ -69,4 +70,16 @@ func TestQuietFeedsDoNotStarveEachOther(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownBugFeedsThatFindNoWatchersAreLate(t *testing.T) {
+	InWorld(t, 5, 10000, func(t *testing.T, w *World) {
+		late, _ := lacking(w, followAuthors(w, 30, 800_000), 30*time.Second)
+		knownbug.Always(t, func() error {
+			if late > 0 {
+				return fmt.Errorf("%d feeds lack a post after 30 s", late)
+			}
+			return nil
+		})
+	})
 }
