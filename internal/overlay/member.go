@@ -139,6 +139,8 @@ func (o *Overlay) takeOwn(f Fact) {
 	if f.Record.Incarnation < o.own.record.Incarnation {
 		return
 	}
+	// No absence from before a record was signed can have earned votes against it.
+	undeserved := o.steady() || f.Record == o.own.record && o.steadySince(o.own.signedAt)
 	if f.Record.Incarnation > o.own.record.Incarnation {
 		o.footing.state.Break() // the disk has missed whatever called for that record
 	}
@@ -157,7 +159,7 @@ func (o *Overlay) takeOwn(f Fact) {
 	o.changed.Raise()
 	// After a split every member has been evicted by the other side. If all of them dropped out,
 	// nobody would be left to catch up from.
-	if o.steady() || o.wasSplit() {
+	if undeserved || o.wasSplit() {
 		o.log.Debug("refuting an eviction")
 		o.renewRecord()
 		return
