@@ -78,28 +78,35 @@ func (b Ban) Ends(eligible func(peerid.ID) bool, others int) int64 {
 type Sentence struct {
 	// Ends is the Unix time at which the latest does.
 	Ends int64
-	bans int
+	Past Past
+}
+
+// Past is the part of a Sentence that outlasts a restart. A ban in force is learnt again, with its votes.
+type Past struct {
+	Bans int `cbor:"1,keyasint,omitzero"`
+	// Until is the Unix time at which the last of them ends.
+	Until int64 `cbor:"2,keyasint,omitzero"`
 }
 
 // Holds reports whether the place is to be empty now.
 func (s Sentence) Holds(now time.Time) bool { return now.Unix() < s.Ends }
 
 // Forgiven reports whether the place has been in good standing for so long that a new ban is a first one.
-func (s Sentence) Forgiven(now time.Time) bool { return !s.Holds(now.Add(-LongestTerm)) }
+func (s Sentence) Forgiven(now time.Time) bool { return now.Add(-LongestTerm).Unix() >= s.Past.Until }
 
 // With takes in a ban, and reports whether it is news.
 func (s Sentence) With(ends int64, now time.Time) (Sentence, bool) {
 	if ends <= max(s.Ends, now.Unix()) {
 		return s, false
 	}
-	if !s.Holds(now) {
-		s.bans++
+	if now.Unix() >= s.Past.Until {
+		s.Past.Bans++
 	}
-	s.Ends = ends
+	s.Ends, s.Past.Until = ends, max(s.Past.Until, ends)
 	return s, true
 }
 
 // Next returns the Until of a vote that is cast now.
 func (s Sentence) Next(now time.Time) int64 {
-	return now.Add(min(FirstTerm<<min(s.bans, 8), LongestTerm)).Unix()
+	return now.Add(min(FirstTerm<<min(s.Past.Bans, 8), LongestTerm)).Unix()
 }

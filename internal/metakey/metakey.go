@@ -22,6 +22,8 @@ const (
 	OverlayCopied = "overlay/copied"
 	// OverlayUnproven has the places in the saved table whose members have not proven their addresses.
 	OverlayUnproven = "overlay/unproven"
+	// OverlayBans has the jury.Past of each place that has lately been banned.
+	OverlayBans = "overlay/bans"
 )
 
 // A replica.

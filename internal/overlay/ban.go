@@ -42,6 +42,20 @@ type showing struct {
 
 func newBans() bans { return bans{map[ring.Position]*ban{}, map[showing]struct{}{}} }
 
+func (b *bans) pasts() map[ring.Position]jury.Past {
+	pasts := make(map[ring.Position]jury.Past, len(b.places))
+	for place, held := range b.places {
+		pasts[place] = held.Past
+	}
+	return pasts
+}
+
+func (b *bans) restore(pasts map[ring.Position]jury.Past) {
+	for place, past := range pasts {
+		b.places[place] = &ban{Sentence: jury.Sentence{Past: past}}
+	}
+}
+
 func (o *Overlay) sentence(place ring.Position) jury.Sentence {
 	if b := o.bans.places[place]; b != nil {
 		return b.Sentence
@@ -187,6 +201,8 @@ func (o *Overlay) obey(b jury.Ban) bool {
 	maps.DeleteFunc(o.bans.places, func(_ ring.Position, old *ban) bool { return old.Forgiven(o.clock.Now()) })
 	held := cmp.Or(o.bans.places[b.Place], &ban{})
 	held.Sentence, held.proof, o.bans.places[b.Place] = sentence, b, held
+	o.unsaved.bans = true
+	o.saveSoon()
 	if b.Place == o.self.Pos {
 		o.log.Warn("the neighbours found that this peer ignores writes, so it stops storing for a while", "until", sentence.Ends)
 		o.dropOut()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/codec"
+	"github.com/murmur-search/murmur/internal/jury"
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/reach"
@@ -32,6 +33,7 @@ type unsaved struct {
 	own    bool
 	tables bool
 	arc    bool // the table's arc: without it the rest is no use
+	bans   bool
 }
 
 // savedOwn is this peer's own state and its near view.
@@ -74,6 +76,7 @@ type snapshot struct {
 	baseline *standing.Saved
 	copied   bool
 	unproven []ring.Position // nil if all are
+	bans     map[ring.Position]jury.Past
 }
 
 // readSnapshot returns nil if the store holds no state.
@@ -91,6 +94,11 @@ func readSnapshot(st store.Store) (s *snapshot, err error) {
 		}
 		if unproven := r.Get(store.Meta, []byte(metakey.OverlayUnproven)); unproven != nil {
 			if err := cbor.Unmarshal(unproven, &s.unproven); err != nil {
+				return err
+			}
+		}
+		if bans := r.Get(store.Meta, []byte(metakey.OverlayBans)); bans != nil {
+			if err := cbor.Unmarshal(bans, &s.bans); err != nil {
 				return err
 			}
 		}
@@ -119,6 +127,7 @@ func put(w store.Writer, key string, value any) error {
 func (o *Overlay) restore(s *snapshot) {
 	now := o.clock.Elapsed()
 	o.own.record, o.own.founder = s.own.Record, s.own.Founder
+	o.bans.restore(s.bans)
 	o.others.report(o.id, s.own.Size, now)
 	seen := map[peerid.ID]bool{} // earlier releases also saved the places that a member had left
 	for _, c := range s.tables.Contacts[:min(len(s.tables.Contacts), maxContacts)] {
@@ -228,10 +237,19 @@ func (o *Overlay) save(all bool) error {
 			*s.baseline, synced = state.Save(o.now())
 		}
 	}
+	var bans map[ring.Position]jury.Past
+	if was.bans {
+		bans = o.bans.pasts()
+	}
 	o.unsaved = unsaved{tables: was.tables && !withTables}
 	o.mu.Unlock()
 
 	err := o.cfg.Store.Update(func(w store.Writer) error {
+		if was.bans {
+			if err := put(w, metakey.OverlayBans, bans); err != nil {
+				return err
+			}
+		}
 		if err := put(w, metakey.OverlayOwn, s.own); err != nil || !withBaseline {
 			return err
 		}
@@ -248,7 +266,7 @@ func (o *Overlay) save(all bool) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if err != nil {
-		o.unsaved = unsaved{own: true, tables: true, arc: true}
+		o.unsaved = unsaved{own: true, tables: true, arc: true, bans: was.bans || o.unsaved.bans}
 	} else {
 		synced()
 	}
