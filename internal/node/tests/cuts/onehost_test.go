@@ -10,7 +10,7 @@ import (
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
-// Under a flag a stopping peer has its fellows compare their copies with its own, and so did each that stopped before it.
+// Under a flag a stopping peer has its fellows compare their copies with its own, as did each before it.
 func TestSurvivorsOnOneHostRestartQuicklyAfterARetirement(t *testing.T) {
 	InWorld(t, 0, 1000, func(t *testing.T, w *World) {
 		for port := range uint16(10) {
