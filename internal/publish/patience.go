@@ -33,17 +33,17 @@ func AskedAt(ctx context.Context) time.Time {
 // The first to come is served first, so no request waits for one that has more patience left.
 func (p *Publisher) TakeTurn(ctx context.Context, name string) (done func(), err error) {
 	mine := make(chan struct{})
-	done = func() {
+	leave := func() {
 		p.turns.CompareAndDelete(name, mine)
 		close(mine)
 	}
 	before, taken := p.turns.Swap(name, mine)
 	if !taken || async.Await(ctx, before.(chan struct{})) {
-		return done, nil
+		return leave, nil
 	}
 	go func() {
 		<-before.(chan struct{})
-		done()
+		leave()
 	}()
 	return nil, ctx.Err()
 }
