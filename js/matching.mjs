@@ -40,7 +40,7 @@ const plain = (text) => lettersOf(text).replaceAll(" ", "");
 function wordsOf(typed) {
   // A link is also found without its scheme, "www." and trackers.
   const core = typed
-    .replaceAll("™", " ™ ") // a word of its own
+    .replace(/[™℠№]|[0-9#*]\ufe0f?\u20e3/gu, " $& ") // each is a word of its own
     .normalize("NFKC")
     .replace(/^.*?:\/\//, "")
     .replace(/^\W*www\./i, "")

@@ -161,12 +161,15 @@ function allowsGap(wanted, i, got) {
   return /[ ,]/.test(gap) || gap === "-" || gap === got;
 }
 
+/** A peer takes a currency sign that is newer than its tables for a letter of the number beside it. */
+const mayBeReadOtherwise = /[\p{Cn}\u20c1-\u20cf⁀]/u;
+
 /**
  * Tells whether a post surely has a word, a tag, a link or a phrase as it is spelled, which is how exclusions go.
  * @type {(post: Reading, wanted: Reading) => boolean}
  */
 export function surelyHas(post, { folded, tokens }) {
-  if (tokens.length === 0 || /\p{Cn}|⁀/u.test(post.folded + folded)) return false;
+  if (tokens.length === 0 || mayBeReadOtherwise.test(post.folded + folded)) return false;
   /** @type {(i: number, j: number) => boolean} */
   const fits = (i, j) =>
     tokens[i].text === post.tokens[j]?.text &&

@@ -120,6 +120,10 @@ func TestTheJavaScriptModulePassesTheMatchesOfOddQueries(t *testing.T) {
 	for query, post := range map[string]string{"abcd": "ab\u3164cd", `"ab cd"`: "ab \u3164cd", "ab": "ab\u212a"} {
 		v.add(query, post, 1)
 	}
+	for query, post := range map[string]string{"№5.2": "№5.2", "№s": "№www.s", "№№": "№", "2️⃣1️⃣": "1️⃣ 2️⃣"} {
+		v.add(query, post, 1)
+	}
+	v.add("price -50", "price 50\u20c1", 1)
 	soup := strings.Split("storm|drill|cut|storm|drill|cut|OR|AND|NOT|(|)|-|-|\"|\"|,|+|#|@|.|'|_|:|/|1| | | | | | | | |"+
 		"\x01|\t|\u0085|\u00a0|\u00ad|\u200b|\u200c|\ufeff|\u0301|¨|™|—|，|“|（|⁽|﹣|＃|é|🌧|雨|"+
 		fmt.Sprintf("from:%x", [32]byte{1}), "|")
