@@ -8,7 +8,7 @@
 
 **Fix.** It reads [the withdrawal's note](bug-withdrawal-misses-pending-parts.md), and first deletes the parts that are older.
 
-**Cost.** One more read for a shared secret, and two after any withdrawal. Older parts also go if their member had confirmed them, or cancelled their deletes.
+**Cost.** One more read for a shared secret, and two after any withdrawal. Older parts also go if their member had cancelled their deletes. So did [confirmed ones](bug-confirmed-part-lost-at-next-publishing.md).
 
 **What it left.** [A pending unmute](bug-copies-relist-unmuted-keys.md) could still be copied back, and so could [a withdrawal by an app's key](bug-apps-withdrawal-misses-pending-parts.md).
 

@@ -99,7 +99,9 @@ func (a *Account) beginListChange(ctx context.Context, as string, public bool) (
 func (a *Account) informApp(ctx context.Context, owner posting.Key, change *api.MuteListChange) (err error) {
 	switch {
 	case change.Public:
-		change.Withdrawn, err = a.lastWithdrawal(ctx, owner)
+		var last api.Withdrawal
+		last, err = a.lastWithdrawal(ctx, owner)
+		change.Withdrawn = last.At
 	case a.clock.Confirmed():
 		change.Note = posting.WithdrawalID(owner, a.clock.Now()).String()
 	default:
@@ -108,14 +110,12 @@ func (a *Account) informApp(ctx context.Context, owner posting.Key, change *api.
 	return err
 }
 
-func (a *Account) lastWithdrawal(ctx context.Context, owner posting.Key) (at time.Time, _ error) {
-	note, whole := a.publisher.LastWithdrawal(ctx, owner)
+func (a *Account) lastWithdrawal(ctx context.Context, owner posting.Key) (_ api.Withdrawal, err error) {
+	last, whole := a.publisher.LastWithdrawal(ctx, owner)
 	if !whole {
-		return at, api.Errorf(api.ErrUnavailable, "too few replicas answer to tell whether the list was withdrawn; try again")
-	} else if note.WithdrawnAt() > 0 {
-		at = time.UnixMicro(note.WithdrawnAt()).UTC()
+		err = api.Errorf(api.ErrUnavailable, "too few replicas answer to tell whether the list was withdrawn; try again")
 	}
-	return at, nil
+	return last, err
 }
 
 // inListChange makes one write of a change, unless that has been stopped.
@@ -290,10 +290,11 @@ func writeList[T any](ctx context.Context, w *listWriter, write func(context.Con
 	return inListChange(ctx, w.Account, w.change.ID, write)
 }
 
-func (w *listWriter) LastWithdrawal(ctx context.Context) (_ time.Time, err error) {
+func (w *listWriter) LastWithdrawal(ctx context.Context) (api.Withdrawal, error) {
 	owner, _ := posting.ParseKey(w.change.Key) // this peer wrote it
-	w.withdrawn, err = w.lastWithdrawal(ctx, owner)
-	return w.withdrawn, err
+	last, err := w.lastWithdrawal(ctx, owner)
+	w.withdrawn = last.At
+	return last, err
 }
 
 func (w *listWriter) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {

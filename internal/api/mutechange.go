@@ -39,8 +39,19 @@ type ListWriter interface {
 	Pending(ctx context.Context) ([]PendingWrite, error)
 	Publish(ctx context.Context, draft Draft) (Receipt, error)
 	Delete(ctx context.Context, id, as string) (State, error)
-	// LastWithdrawal returns the time of the latest that has left a note, or the zero time.
-	LastWithdrawal(ctx context.Context) (time.Time, error)
+	// LastWithdrawal returns the latest that has left a note, or the zero one.
+	LastWithdrawal(ctx context.Context) (Withdrawal, error)
+}
+
+// Withdrawal ends the batches that began before At. Spares, if set, tells those that the member has confirmed since.
+type Withdrawal struct {
+	At     time.Time
+	Spares func(batch string) bool
+}
+
+// Ends reports whether it takes a batch off the list.
+func (w Withdrawal) Ends(batch string) bool {
+	return batch < batchOf(posting.FirstAt(posting.OrderAt(w.At))) && (w.Spares == nil || !w.Spares(batch))
 }
 
 var errKeysGone = Errorf(ErrConflict, "keys have been taken off the list since this change began, so it has stopped")
@@ -290,14 +301,13 @@ func (e *listEdit) readWith(ctx context.Context, known []MuteListPart) ([]MuteLi
 
 // markWithdrawn goes by a withdrawal's note, since its deletes may be pending on another device, or have missed a copy.
 func (e *listEdit) markWithdrawn(ctx context.Context, parts []MuteListPart) (err error) {
-	var last time.Time
+	var last Withdrawal
 	if e.Public {
 		last, err = e.writer.LastWithdrawal(ctx)
 	}
-	firstAfter := batchOf(posting.FirstAt(posting.OrderAt(last)))
 	for i, part := range parts {
 		begins := func(own MuteListPart) bool { return own.batch == part.batch && !own.isCopy }
-		parts[i].void = part.void || !e.Public || part.batch < firstAfter && !slices.ContainsFunc(e.made, begins)
+		parts[i].void = part.void || !e.Public || last.Ends(part.batch) && !slices.ContainsFunc(e.made, begins)
 	}
 	return err
 }

@@ -58,9 +58,9 @@ func (d listDevice) Delete(_ context.Context, id, _ string) (State, error) {
 	return Saved, nil
 }
 
-func (d listDevice) LastWithdrawal(context.Context) (time.Time, error) {
+func (d listDevice) LastWithdrawal(context.Context) (Withdrawal, error) {
 	defer d.reach()()
-	return d.withdrawn, nil
+	return Withdrawal{At: d.withdrawn}, nil
 }
 
 func (d listDevice) make(ctx context.Context, change *MuteListChange) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
 )
@@ -206,8 +205,8 @@ func (s *signing) MakeMuteListChange(ctx context.Context, change *MuteListChange
 	return receipt, err
 }
 
-func (s *signing) LastWithdrawal(context.Context) (time.Time, error) {
-	return s.muteListChange.Withdrawn, nil
+func (s *signing) LastWithdrawal(context.Context) (Withdrawal, error) {
+	return Withdrawal{At: s.muteListChange.Withdrawn}, nil
 }
 
 func (s *signing) SetMuted(ctx context.Context, key string, muted bool) error {

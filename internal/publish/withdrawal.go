@@ -3,6 +3,8 @@ package publish
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -19,25 +21,36 @@ func (p *Publisher) NoteWithdrawal(ctx context.Context, author posting.Key) erro
 	if !shared {
 		return nil
 	}
-	note, err := signer.Tombstone(posting.WithdrawalID(author, p.Verifier.Now()))
+	return p.saveNote(ctx, signer, posting.WithdrawalID(author, p.Verifier.Now()))
+}
+
+func (p *Publisher) saveNote(ctx context.Context, signer posting.Signer, id posting.ID) error {
+	note, err := signer.Tombstone(id)
 	if err != nil {
 		return err
 	}
 	return p.SaveCutoff(ctx, note)
 }
 
-// LastWithdrawal returns the ID of the latest such note, or the zero ID. whole says that there is no later one.
-func (p *Publisher) LastWithdrawal(ctx context.Context, author posting.Key) (note posting.ID, whole bool) {
+// relistingID is that of the note which says that a batch is to stay, though it is dated before a withdrawal.
+func relistingID(author posting.Key, withdrawn time.Time, batch string) posting.ID {
+	return posting.NoteID(author, fmt.Appendf(nil, "relisted %d %s", withdrawn.UnixMicro(), batch))
+}
+
+// LastWithdrawal returns the latest that has left a note, or the zero one. whole says that no note is missing.
+func (p *Publisher) LastWithdrawal(ctx context.Context, author posting.Key) (last api.Withdrawal, whole bool) {
 	if !p.Shared(author) {
-		return note, true
+		return last, true
 	}
 	recalls, whole := p.Recalls(ctx, author)
+	var at time.Time
+	noted := map[posting.ID]bool{}
 	for _, recall := range recalls {
-		if recall.ID.WithdrawnAt() > note.WithdrawnAt() {
-			note = recall.ID
+		if noted[recall.ID] = true; recall.ID.WithdrawnAt() > max(at.UnixMicro(), 0) {
+			at = time.UnixMicro(recall.ID.WithdrawnAt()).UTC()
 		}
 	}
-	return note, whole
+	return api.Withdrawal{At: at, Spares: func(batch string) bool { return noted[relistingID(author, at, batch)] }}, whole
 }
 
 func isListPart(r *posting.Record) bool {
@@ -50,18 +63,24 @@ func (j *job) heedList() error {
 	if !isListPart(j.subject) || j.isDuty() || j.mending || !j.inOutbox.Load() || j.age() < patience {
 		return nil
 	}
-	if _, shared := j.sharedSecretOf(j.subject.Author); shared && api.IsMuteListCopy(j.subject.Labels) {
+	author := j.subject.Author
+	signer, shared := j.sharedSecretOf(author)
+	if shared && api.IsMuteListCopy(j.subject.Labels) {
 		if j.SettleCopy(j.ctx, j.subject) != nil {
 			return errAgain
 		}
 		return nil
 	}
-	note, whole := j.LastWithdrawal(j.ctx, j.subject.Author)
+	last, whole := j.LastWithdrawal(j.ctx, author)
 	taken := max(j.Accepted-(wire.MaxLag+posting.ClockSlack).Microseconds(), j.caution.Load().Relists)
-	if note.WithdrawnAt() > taken {
+	switch batch := api.MuteListBatchOf(api.PendingWrite{ID: j.subject.ID.String()}); {
+	case last.At.UnixMicro() > taken:
+		note := posting.WithdrawalID(author, last.At)
 		return cmp.Or(j.changeCaution(func(c caution) caution { return c.met(note, false) }), errAgain)
-	} else if !whole {
+	case !whole:
 		return errAgain
+	case shared && last.Ends(batch):
+		return j.saveNote(j.ctx, signer, relistingID(author, last.At, batch))
 	}
 	return nil
 }

@@ -174,3 +174,23 @@ func TestNoPendingCopyRemakesADeleteThatWasCancelled(t *testing.T) {
 		}
 	})
 }
+
+func TestKeysThatWereConfirmedAfterAWithdrawalStayOnTheList(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		cutOff := cutOffAtTheGate(w)
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		cutOff.Store(phone)
+		publishAs(w, phone, true, 0, 1, 2)
+		cutOff.Store(nil)
+		Must(0, withdraw(w, laptop))
+		Offline(phone, false)
+		Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByPurge)[0].ID))
+		w.Drain(phone)
+		publishAs(w, laptop, true, 3)
+		publishAs(w, laptop, false, 0)
+		if got := publicMutes(w, phone); len(got) != 3 {
+			t.Errorf("%d keys are listed, want 3", len(got))
+		}
+	})
+}
