@@ -13,5 +13,6 @@ Then every repeat began anew, so a program that polled by repeats never saw `sav
 So the first repeat within five minutes of a pending delete's end gets that end, unless the post has shown since or the peer has restarted.
 
 **Cost.** A repeated delete takes an admission and one write, and counts among a gateway's pending writes. Offline it is `pending`, and it gets a 404 if the network has lost both the post and its tombstone.
+A cancel drops such a repeat with a 409. An independent test found that it said `cancelled`, as if the post stayed: `TestAPendingRepeatOfADeleteBringsBackNeitherItsTextNorItsPost`.
 
 **Test.** `TestALostDeleteIsSentAgainWhenAsked` fails without the fix, and its offline case with the first. `TestADeleteThatIsPolledByRepeatsIsSavedOnAFarLink` covers the polls and the rate.

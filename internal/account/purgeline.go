@@ -2,8 +2,10 @@ package account
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
 )
 
@@ -16,6 +18,8 @@ type place struct {
 	begun, lists bool
 	// standIn is the id of a purge that began after this one was ordered, and does its work.
 	standIn string
+	// endSweep is set while it deletes from its place in line.
+	endSweep context.CancelFunc
 }
 
 // hasLine reports whether one of an author's purges waits. A request's survey would then only add to the load.
@@ -38,8 +42,17 @@ func (a *Account) startPurges() {
 	listing := slices.DeleteFunc(a.purges.list(), func(p *purge) bool { return !p.lists })
 	for _, p := range waiting {
 		isLike := func(other *purge) bool { return other.isLike(p.purgeOrder) }
-		if a.purges.hasStandIn(p) || p.mayWait() && slices.ContainsFunc(listing, isLike) {
+		if a.purges.hasStandIn(p) {
 			continue
+		}
+		if p.mayWait() && slices.ContainsFunc(listing, isLike) {
+			if !slices.ContainsFunc(waiting, func(other *purge) bool { return other.endSweep != nil && isLike(other) }) {
+				a.sweepInLine(p)
+			}
+			continue
+		}
+		if p.endSweep != nil {
+			p.endSweep()
 		}
 		p.place, listing = place{begun: true, lists: true}, append(listing, p)
 		for _, other := range waiting {
@@ -49,6 +62,25 @@ func (a *Account) startPurges() {
 		}
 		a.purges.runners.Go(newPurgeRun(a, p).run)
 	}
+}
+
+// sweepInLine has the newest that waits delete what shows, since the one before may be held up for a day.
+func (a *Account) sweepInLine(p *purge) {
+	ctx, cancel := context.WithCancel(p.replaced)
+	p.endSweep = cancel
+	step := sweepingEarly
+	if p.Unchecked {
+		step = checking
+	}
+	run := newPurgeRun(a, p)
+	a.purges.runners.Go(func() {
+		defer cancel()
+		_ = run.take(ctx, step) // another follows
+		async.Sleep(ctx, purgePause)
+		defer a.purges.takeTurn()()
+		p.endSweep = nil
+		a.startPurges()
+	})
 }
 
 // leaveLine lets the next purge go, since what is left of this one may wait for the rate or for a post.
@@ -63,7 +95,9 @@ func (ps *purges) doneWith(p *purge, undecided []posting.ID) (orders []purgeOrde
 	id := p.id()
 	for _, other := range ps.list() {
 		if other.standIn == id {
-			orders = append(orders, other.done(undecided))
+			order := other.done(undecided)
+			order.Deleted = int(other.deleted.Load())
+			orders = append(orders, order)
 		}
 	}
 	return orders

@@ -181,5 +181,8 @@ func (j *job) cancelDelete() (api.State, error) {
 	if err != nil {
 		return "", err
 	}
+	if receipt, _ := j.kept(j.record.ID); receipt.State == api.Deleted {
+		return "", api.Errorf(api.ErrConflict, "the repeat is no longer pending, but the post had been deleted before")
+	}
 	return state, nil
 }

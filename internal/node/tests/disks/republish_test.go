@@ -1,6 +1,7 @@
 package disks_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -72,4 +73,22 @@ func TestALostDeleteIsSentAgainWhenAsked(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAPendingRepeatOfADeleteBringsBackNeitherItsTextNorItsPost(t *testing.T) {
+	InWorld(t, 5, 1000, func(t *testing.T, w *World) {
+		writer := w.AddOutsider()
+		post := w.Save(writer, api.Draft{Text: "regret"})
+		Must(writer.Search(w.Ctx, api.Request{Query: "regret"}))
+		Must(writer.Delete(w.Ctx, post.ID, ""))
+		w.Part([]*Peer{writer}, w.Peers)
+		Must(writer.Delete(w.Ctx, post.ID, ""))
+		if pending := Must(writer.Pending(w.Ctx)); len(pending) != 1 || pending[0].Text != "" {
+			t.Errorf("pending: %+v", pending)
+		}
+		if state, err := writer.Cancel(w.Ctx, post.ID); !errors.Is(err, api.ErrConflict) {
+			t.Errorf("its cancel gives %q, %v", state, err)
+		}
+		Must(0, writer.RemoveIdentity(w.Ctx, api.DefaultIdentity))
+	})
 }

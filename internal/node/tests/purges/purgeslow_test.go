@@ -7,6 +7,8 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
 )
 
 func TestAPurgeEndsOnALinkThatIsTooSlowForASearch(t *testing.T) {
@@ -49,4 +51,28 @@ func TestAPurgeInLineGoesOnWhenAnotherIsCancelled(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAPurgeInLineDeletesWhatShowsThoughTheFirstCannotEnd(t *testing.T) {
+	InWorld(t, 7, 1000, func(t *testing.T, w *World) {
+		phone := w.AddOutsider()
+		w.Save(phone, api.Draft{Text: "regret"})
+		time.Sleep(time.Minute) // until all seven count as members
+		author := Must(posting.ParseKey(Must(phone.Identities(w.Ctx))[0].Key))
+		for _, p := range w.HoldersOf(shard.Author(author, shard.Posts))[:3] {
+			w.Kill(p)
+		}
+		time.Sleep(5 * time.Minute)
+		for range 3 {
+			w.Save(phone, api.Draft{Text: "regret"})
+			Must(phone.DeletePosts(w.Ctx, api.Purge{All: true}))
+			time.Sleep(2 * Due)
+			if left := Must(phone.Search(w.Ctx, api.Request{Query: "regret"})).Results; len(left) > 0 {
+				t.Fatalf("%d posts are left", len(left))
+			}
+		}
+		if pending := Must(phone.Pending(w.Ctx)); len(pending) != 3 {
+			t.Errorf("%d writes are pending, want the three purges", len(pending))
+		}
+	})
 }
