@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/async"
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -28,8 +29,18 @@ func Retire(cfg Config) (stop func()) {
 // sweepUntilEmpty tries ever less often, since a client's link may be metered.
 func (s *sweeper) sweepUntilEmpty() {
 	var restored spans
-	for pause := time.Minute; s.Store.Count(store.Postings) > 0 && async.Sleep(s.ctx, pause); {
-		pause = min(2*pause, spareFor)
+	pause := time.Minute
+	// A sweep's visits would end the flags that it raised as a member.
+	if note, _ := store.Get(s.Store, store.Meta, []byte(metakey.Returned)); slices.Equal(note, fromOwnSide) {
+		if s.visits.wentOnAlone.Store(true); !s.restoreAll(s.Clock.Running()) {
+			return
+		}
+		s.visits.wentOnAlone.Store(false)
+		s.keepReturn(fromAway)
+		pause = 0
+	}
+	for s.Store.Count(store.Postings) > 0 && async.Sleep(s.ctx, pause) {
+		pause = min(max(2*pause, time.Minute), spareFor)
 		if err := s.sweep(); err != nil {
 			s.Log.Warn("cannot drop the shards that this peer once stored", "error", err)
 		}

@@ -191,3 +191,23 @@ func TestTheFlagOfRestoringOutlastsTwoOfItsReplicas(t *testing.T) {
 func TestKnownBugTheFlagOfRestoringEndsWithThreeOfItsReplicas(t *testing.T) {
 	inSecession(t, func(s *secession) { knownbug.Always(s.T, func() error { return s.replaceReplicas(3) }) })
 }
+
+func TestRestorersThatBecomeClientsKeepTheirFlags(t *testing.T) {
+	inSecession(t, func(s *secession) {
+		_, posts := s.saveAPage()
+		s.noLoans.Store(true)
+		s.meet()
+		time.Sleep(time.Minute)
+		s.RestartWith(s.side, 0, func(cfg *node.Config) {
+			cfg.ClientOnly, cfg.Join = true, []netip.AddrPort{s.rest[0].Host.Addr()}
+		})
+		for began := time.Now(); time.Since(began) < 100*time.Second; time.Sleep(250 * time.Millisecond) {
+			if s.WrongAnswers(s.rest[0], []string{"west"}, len(posts)) > 0 {
+				s.T.Fatalf("a whole answer lacks posts after %v", time.Since(began))
+			}
+		}
+		s.noLoans.Store(false)
+		time.Sleep(restoringTime)
+		s.Expect("west", posts...)
+	})
+}
