@@ -44,7 +44,7 @@ func TestKnownBugThirteenHostsTakeEveryPlaceForVisitors(t *testing.T) {
 	const hosts, visitsOfAHost = 13, 20
 	simulate(t, 24, func(w *world) {
 		at := wordShard().Position()
-		visited, honest, strangers := w.from(at)[0], w.from(at)[20], w.addCrowd(hosts)
+		visited, honest, strangers := w.from(at)[0], w.from(at)[12], w.addCrowd(hosts) // the two share no set
 		for i, d := range strangers {
 			d.Device.Addr, d.upload = netip.MustParseAddrPort(fmt.Sprintf("10.9.%d.9:7000", i)), -1
 			d.host = must(w.net.AddAt(d.Device.Addr, simnet.Link{Delay: 200 * time.Millisecond}))
