@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,7 +29,8 @@ func (w *world) flareIsSaved(crowd []*device, posts int) error {
 		by := crowd[i%len(crowd)]
 		id := must(by.Publish(w.ctx, api.Draft{Text: word})).ID
 		time.Sleep(due)
-		pending[i] = must(by.Receipt(w.ctx, id)).State != api.Saved
+		// A receipt would add a read of the author's shard to each post.
+		pending[i] = slices.ContainsFunc(must(by.Pending(w.ctx)), func(p api.PendingWrite) bool { return p.ID == id })
 	})
 	if n := quorum.Count(pending[posts/2:], func(is bool) bool { return is }); n > 0 {
 		return fmt.Errorf("%d of the last %d posts stayed pending, with %d lanes", n, posts/2, w.mostLanes())
