@@ -37,9 +37,13 @@ With appeals switched off, the same peers kept up even at 2.5 s.
 | **All three rules** | | 221, 24 | 237, 29 |
 | No appeals at all | | 219, 24 | 217, 30 |
 
+With the fix, 100 peers in virtual time had the same kinds of fault, and syncs that vary around 0.7 s. The 1,348 posts that the first kills left pending fell to 402 in two minutes,
+and 797 were saved in the 30 s up to 300 s, against 742 new ones. That run was stopped at about 310 s, with 643 pending.
+
 **Cost.** Where replicas serve only their neighbours, every post waits 7.5 s, and not just a writer's first. Nobody is banned among neighbours whose commits all take over 0.75 s.
 
 **Left.** From about 2 s a sync, leases lapse and answers are flagged: `TestKnownBugDisksThatAllSyncSlowlyFlagAnswers`. A lease counts from the start of a poll and needs that poll's entries on disk, so it cannot be renewed in time.
+Polling again before that sync has ended would move the bound only from 1.9 to 2.25 s, on paper, and was not built.
 With syncs that vary around a median of 1.2 s, 40% of answers were flagged and 93 of the 227 posts saved.
 
 **Test.** `TestSlowDisksSetOffNoStormOfAppeals`. Its three cases had 4,124, 21,810 and 34,349 summonses for 160 posts, and now have 111, 144 and none.
