@@ -74,7 +74,7 @@ func (w *world) startTwoHundred() (members, hidden []*peer) {
 
 // With the usual loss it shows too seldom for a test.
 func TestKnownBugTheLastOfManyJoinsAfterEightSeconds(t *testing.T) {
-	knownbug.InOneOf(t, 12, func(t *testing.T) (bug error) {
+	knownbug.InOneOf(t, 50, func(t *testing.T) (bug error) {
 		simulate(t, 3, func(w *world) {
 			w.startTwoHundred()
 			for _, p := range w.peers {
