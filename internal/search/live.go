@@ -65,8 +65,8 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 	}
 	w.stalls = func() { say(api.Event{}, errFaltering) }
 	billForID.waited = w.waited
-	bill.waited = func(behindOthers bool) {
-		w.waited(behindOthers)
+	bill.waited = func(own time.Duration) {
+		w.waited(own)
 		tips, _ := v.report()
 		for _, event := range w.heedInLine(tips) {
 			say(event, nil)

@@ -51,11 +51,11 @@ func (p *streamPace) mostLookouts() float64 {
 
 // pay waits until the share allows some reads, of which the first is for want results.
 func (p *streamPace) pay(ctx context.Context, reads, want int) {
-	p.payIn(ctx, &p.lines, reads, want, func() {})
+	p.payIn(ctx, &p.lines, reads, want, func(int) {})
 }
 
-// payIn calls first once it has nobody before it in its line.
-func (p *streamPace) payIn(ctx context.Context, among *lines, reads, want int, first func()) {
+// payIn calls paid after each read's bytes.
+func (p *streamPace) payIn(ctx context.Context, among *lines, reads, want int, paid func(bytes int)) {
 	line := among[bits.Len(uint(reads))]
 	select {
 	case line <- struct{}{}:
@@ -63,11 +63,11 @@ func (p *streamPace) payIn(ctx context.Context, among *lines, reads, want int, f
 	case <-ctx.Done():
 		return
 	}
-	first()
 	for cost := costOf(want); reads > 0; reads, cost = reads-1, readBytes {
 		if !async.Sleep(ctx, p.bytes.ReserveN(time.Now(), cost).Delay()) {
 			return
 		}
+		paid(cost)
 	}
 }
 
@@ -81,8 +81,8 @@ func costOf(want int) int {
 type readBill struct {
 	vigil          *vigil
 	expected, owed int
-	// waited is called after each turnEvery of a wait.
-	waited func(behindOthers bool)
+	// waited is called after each turnEvery of a wait, with the part that its own reads took of the share.
+	waited func(own time.Duration)
 }
 
 // pay settles what is owed, and some more reads. It queues in the background, since waited may block on a client.
@@ -95,17 +95,17 @@ func (b *readBill) pay(ctx context.Context, reads, want int) {
 	if b.vigil.isPosted() {
 		among = &pace.watchedLines
 	}
-	var isFirst atomic.Bool
+	var own atomic.Int64
 	go func() {
 		defer close(paid)
-		pace.payIn(ctx, among, reads, want, func() { isFirst.Store(true) })
+		pace.payIn(ctx, among, reads, want, func(bytes int) { own.Add(int64(bytes)) })
 	}()
 	for {
 		select {
 		case <-paid:
 			return
 		case <-time.After(turnEvery):
-			b.waited(!isFirst.Load())
+			b.waited(time.Duration(float64(own.Swap(0)) / float64(pace.bytes.Limit()) * float64(time.Second)))
 		}
 	}
 }

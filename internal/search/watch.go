@@ -171,9 +171,9 @@ func (w *watch) isOverdue() bool {
 }
 
 // waited notes a turnEvery in line for upload. A stream of many shards is excused the time that its own reads take.
-func (w *watch) waited(behindOthers bool) {
-	if behindOthers || !w.slow {
-		w.inLine += turnEvery
+func (w *watch) waited(own time.Duration) {
+	if w.inLine += turnEvery; w.slow {
+		w.inLine -= min(own, turnEvery)
 	}
 	w.ownUpIfOverdue()
 }

@@ -13,19 +13,23 @@ import (
 	"github.com/murmur-search/murmur/internal/node"
 )
 
-// followAuthors opens feeds of 50 authors each. All have the first peer's identity, and the other authors never post.
-func followAuthors(w *World, feeds, uploadBitsPerSecond int) (streams []*Stream) {
+func followAuthors(w *World, feeds, uploadBitsPerSecond int) []*Stream {
+	return followFeeds(w, slices.Repeat([]int{50}, feeds), uploadBitsPerSecond, 1500*time.Millisecond)
+}
+
+// followFeeds opens feeds of so many authors. All have the first peer's identity, and the other authors never post.
+func followFeeds(w *World, authors []int, uploadBitsPerSecond int, apart time.Duration) (streams []*Stream) {
 	w.Tune = func(cfg *node.Config) { cfg.ClientOnly, cfg.UploadBitsPerSecond = true, uploadBitsPerSecond }
 	gateway := w.Add()
 	w.Save(w.Peers[0], api.Draft{Text: "hello"})
 	time.Sleep(Due)
-	for feed := range feeds {
+	for feed, size := range authors {
 		query := "from:" + Must(w.Peers[0].Identities(w.Ctx))[0].Key
-		for author := range 49 {
+		for author := range size - 1 {
 			query += fmt.Sprintf(" from:%x", sha256.Sum256(fmt.Append(nil, feed, author)))
 		}
 		streams = append(streams, w.Watch(gateway, query))
-		time.Sleep(1500 * time.Millisecond)
+		time.Sleep(apart)
 	}
 	return streams
 }
@@ -70,6 +74,17 @@ func TestQuietFeedsDoNotStarveEachOther(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFeedThatWaitsBehindThoseOfOtherSizesSaysSo(t *testing.T) {
+	InWorld(t, 8, 10000, func(t *testing.T, w *World) {
+		streams := followFeeds(w, []int{500, 500, 250, 600, 120, 60, 30, 15, 7}, 800_000, 20*time.Second)
+		for range 15 {
+			if _, silent := lacking(w, streams[2:3], 20*time.Second); silent > 0 { // the first two have the watches
+				t.Fatal("it is behind, and does not say so")
+			}
+		}
+	})
 }
 
 func TestKnownBugFeedsThatFindNoWatchersAreLate(t *testing.T) {
