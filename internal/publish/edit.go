@@ -249,7 +249,8 @@ func (j *job) unlessOvertaken(r report) report {
 
 func (j *job) holdBelow(newest *posting.Record) error {
 	_, err := j.See([]*posting.Record{newest})
-	err = cmp.Or(err, j.changeCaution(func(c caution) caution { return c.overtakenBy(newest.Version) }))
+	err = cmp.Or(err, j.seeThrough(newest),
+		j.changeCaution(func(c caution) caution { return c.overtakenBy(newest.Version) }))
 	for _, waiting := range j.jobsOf(j.record.Author) {
 		waiting.cautionChanged.Raise()
 	}

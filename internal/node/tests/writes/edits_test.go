@@ -188,6 +188,8 @@ func TestAProfileIsNotSavedOnOneReplicasWordOfALaterOne(t *testing.T) {
 	})
 	t.Run("a rename", func(t *testing.T) {
 		afterOneReplicasWord(t, "stork", func(w *World, phone *Peer, key string) {
+			time.Sleep(Due)
+			w.ExpectProfile(key, "stork///") // the version that holds the edit is seen through
 			Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID))
 			w.ExpectProfile(key, "egret///")
 		})
