@@ -24,16 +24,22 @@ func (w *world) addWritersBeyondAHome() []*device {
 // flareIsSaved has a crowd post the word 125 times a second. The home has the first half to spread it.
 func (w *world) flareIsSaved(crowd []*device, posts int) error {
 	const pause = 8 * time.Millisecond
-	pending := make([]bool, posts)
+	pending, ids := make([]bool, posts), make([]string, posts)
 	paced(posts, pause, func(i int) {
 		by := crowd[i%len(crowd)]
 		id := must(by.Publish(w.ctx, api.Draft{Text: word})).ID
+		ids[i] = id
 		time.Sleep(due)
 		// A receipt would add a read of the author's shard to each post.
 		pending[i] = slices.ContainsFunc(must(by.Pending(w.ctx)), func(p api.PendingWrite) bool { return p.ID == id })
 	})
 	if n := quorum.Count(pending[posts/2:], func(is bool) bool { return is }); n > 0 {
 		return fmt.Errorf("%d of the last %d posts stayed pending, with %d lanes", n, posts/2, w.mostLanes())
+	}
+	for i := posts / 2; i < posts; i++ {
+		if state := must(crowd[i%len(crowd)].Receipt(w.ctx, ids[i])).State; state != api.Saved {
+			return fmt.Errorf("a post has left the outbox, and is %s", state)
+		}
 	}
 	return nil
 }
