@@ -1,6 +1,6 @@
 # Stopping most members cleanly cut off the rest
 
-Fixed for up to 14 members, and in part beyond. **Found by** independent tests of [the wait at a stop](bug-mass-stop-flags-a-day.md).
+Fixed in part. **Found by** independent tests of [the wait at a stop](bug-mass-stop-flags-a-day.md).
 
 **How it showed.** After three of six were stopped, or eleven of 14, the last three saved nothing. After ten of 15, some ranges were flagged for a day.
 
@@ -35,7 +35,8 @@ Both attempts were built together, and judged by a shutdown in turn after which 
 | A floor with no vote to spare: five of 14 | One more member can go | Two of three networks of ten, and one of twelve, were cut off. The rest flagged every answer. |
 | Below the floor, wait until the sets are replaced, while the others strike nobody | No flags with 5 of 15 or 8 of 24 | Replacing takes evictions. An evicted member returns as a borrower, whose vote makes no bare 62% whole. Sparing it the strike after a restart did not help. |
 
-**Left.** Twelve stops of 15 leave three cut off, and must. To the twelve, three that run on beyond a cut look like three that stopped last and never returned, and then the twelve have to go on.
+**Left.** An independent test on processes stopped eleven of 14 at once, on busy cores. Both times the last three were flagged and saved nothing for the 40 s that it watched. Ten of 14 held.
+Twelve stops of 15 leave three cut off, and must. To the twelve, three that run on beyond a cut look like three that stopped last and never returned, and then the twelve have to go on.
 `TestFourInFiveGoOnThoughTheRestStillRunBeyondACut` plays that run. Only the operator knows which it is, and says so with `murmur retire` or by pausing between the stops.
 
 **Tests.** `TestStoppingMostOfASmallNetworkFlagsNoAnswer` and `TestStoppingElevenOfFourteenLeavesTheRestWhole`.
