@@ -1,4 +1,6 @@
-# One death, and four more 22 s later, still stopped some ranges
+# One death, and four more 22 s later, still stop some ranges
+
+**Open.** The fix below (26fb03ac) ended the stops, in virtual time and among 440 processes. It was undone, since it [hid a saved post](bug-horizon-hides-a-post.md).
 
 **Found by** an independent test of [the first fix](bug-spaced-deaths-stop-a-range.md), on 440 processes.
 
@@ -13,7 +15,7 @@
 
 A voter's dates also reached others up to 4 s late, since it gave the time of its last step for the present.
 
-**Fix.** One rule, the *horizon*: a lease accounts for all that a voter did over 7.5 s before it began. The lease may be the peer's own, or those of three replicas in its group.
+**The attempt.** One rule, the *horizon*: a lease accounts for all that a voter did over 7.5 s before it began. The lease may be the peer's own, or those of three replicas in its group.
 A set that was left before the horizon is not closed again, and a voter that has forgotten nothing since then can help to close any set. Reports carry that date in an added field.
 Remembered votes now only bridge those 7.5 s, and stretches whose votes differ are not joined meanwhile. A stuck peer takes on debts to members of its own sets after 15 s, before anyone re-forms.
 
@@ -29,4 +31,4 @@ The first was too late because no lease is renewed between the deaths of three r
 
 **Cost.** Up to 10 bytes in the report of a new voter. A liar whose vote a range needs can name a debt to real members after 15 s, where it took 25 s.
 
-**Tests.** `TestOneDeathAndThenThoseOfTheStandbysStopNoWrites`, `TestOneDeathAndThenThoseOfFourReplicasStopNoWrites` and `internal/lease/horizon_test.go`. `model/voters.pml` has the rule, and fails without `FORGOT_BEFORE`.
+**Expected to fail.** `TestKnownBugOneDeathAndThenThoseOfTheStandbysStopWrites` and `TestKnownBugOneDeathAndThenThoseOfFourReplicasStopWrites`.

@@ -23,4 +23,5 @@ So that voter's vote did not count, the leases lapsed, and without leases it cou
 
 **Tests.** `TestASetThatWasClosedNeedNotBeClosedAgain`, and `TestOneDeathAndFourMoreSoonAfterStopNoWrites`, which failed on five seeds of five. `model/voters.pml` has the rule.
 
-That was [not enough](bug-one-death-then-four.md) for one death and then four.
+**Still open.** An independent, model-run test of the fix, on 440 processes, saw all five ranges save after two deaths and then three. After one death and then four, two of seven stayed pending.
+By reading, `closedAfter` needs five ballots from after the voter left the set, and a voter without a copy that becomes a replica has none.

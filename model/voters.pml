@@ -24,7 +24,6 @@
 #define LIARS_LIST_TOO   13
 #define OWE_IN_PERSON    14
 #define OWE_THE_OUTVOTED 15
-#define FORGOT_BEFORE    16
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -48,9 +47,6 @@
 #endif
 #ifndef OUTVOTES
 #define OUTVOTES 0 /* whether any majority may close a set, whose voters are then owed */
-#endif
-#ifndef FORGETS
-#define FORGETS 0  /* a mask of the peers that may forget their sets, as one does that is pushed far out */
 #endif
 #ifndef CAUGHT
 #define CAUGHT 0   /* a mask of the peers that have been caught lying. They vote, and nothing is copied from them */
@@ -80,9 +76,7 @@ Peer backup;
 byte backupOf;
 /* past[q * SETS + s] are the peers whose lease began after q last named s. */
 byte past[PEERS * SETS];
-/* missed[q] are the peers whose lease began before q last forgot its sets, or that have none. */
-byte missed[PEERS];
-byte changes, heard, forgot;
+byte changes, heard;
 bit saved, restarted, founded;
 
 hidden byte i, x, lists, wanted, debts, present, firm, unclosed, outvoted, infirm, anyRooted, anyHolds;
@@ -101,22 +95,16 @@ inline forgetOwnDates() {
 inline endLease() {
 	me.leased = 0;
 	for (x : 0 .. PEERS * SETS - 1) { past[x] = past[x] & ~one(_pid) }
-	for (x : 0 .. PEERS - 1) { missed[x] = missed[x] | one(_pid) }
 }
 
-#define witnesses(q, s) (has(heard & ~forgot, q) && (peer[q].rooted || peer[q].informed || has(peer[q].open, s)))
-#define settled(q, s)   (peer[q].leased && peer[q].named == s && peer[q].open == one(s))
-#define heir            (has(heard, me.named) && !caught(me.named) && settled(me.named, me.named) -> one(me.named) : 0)
-/* The leases of these give the horizon. The code, whose polls take time, puts it a term before them. */
-#define leaseholders    (heard & one(_pid) | heir)
-#define recalls(q)      (has(heard, q) && (leaseholders & ~missed[q]) != 0)
+#define witnesses(q, s) (has(heard, q) && (peer[q].rooted || peer[q].informed || has(peer[q].open, s)))
 #define caught(q)       (q != _pid && has(CAUGHT, q))
 #define copied(s)       (witnesses(s, s) && !caught(s) && peer[s].steady)
 #define paid(s)         (copied(s) || !rule(PAY_WHEN_RENAMED) && peer[s].holds <= me.holds)
 #define keepsDebts      (has(heard, _pid) || me.owed == 0)
-#define leftBefore(q, s, some) (s != peer[q].named && (past[q * SETS + s] & (some)) != 0)
-#define leftLongAgo(q, s) (leftBefore(q, s, heir | keepsDebts << _pid) || s != peer[q].named && keepsDebts && me.leased && !rule(LEFT_BEFORE))
-#define closedBefore(q, s) leftBefore(q, s, leaseholders)
+#define leftLongAgo(q, s) (s != peer[q].named && keepsDebts && (has(past[q * SETS + s], _pid) || me.leased && !rule(LEFT_BEFORE)))
+/* The code also wants most of the set's votes from those renewals, since its polls take time. */
+#define closedBefore(q, s) (s != peer[q].named && has(heard, _pid) && has(past[q * SETS + s], _pid))
 
 /* Any poll may be lost, so trying every group of reports covers the greatest group too. */
 inline gather() {
@@ -144,7 +132,7 @@ inline countVotes() {
 	for (x : 0 .. SETS - 1) {
 		present = 0; firm = 0;
 		for (i : 0 .. PEERS - 1) {
-			present = present | (has(voters(x), i) && (witnesses(i, x) || recalls(i)) -> one(i) : 0);
+			present = present | (has(voters(x), i) && witnesses(i, x) -> one(i) : 0);
 			firm = firm | (peer[i].steady || !rule(SPARE_VOTE) -> one(i) : 0)
 		}
 		infirm = infirm | (two(present & firm) || present == voters(x) -> 0 : one(x));
@@ -182,7 +170,6 @@ inline renew() {
 		for (x : 0 .. PEERS * SETS - 1) {
 			past[x] = past[x] | (has(peer[x / SETS].open, x % SETS) && x % SETS != peer[x / SETS].named -> one(_pid) : 0)
 		}
-		for (x : 0 .. PEERS - 1) { missed[x] = missed[x] & ~one(_pid) }
 		printf("peer %d renews set %d from group %d, owing %d\n", _pid, me.named, heard, me.owed);
 		assert(me.owed != 0 || me.holds || !saved)
 	:: else
@@ -205,6 +192,7 @@ inline renew() {
 	:: true \
 	fi
 
+#define settled(q, s) (peer[q].leased && peer[q].named == s && peer[q].open == one(s))
 #define entrusted(s)  (!has(me.open, s) || s == me.named || has(past[_pid * SETS + s], me.named) || !rule(HEIRS_RENEW))
 
 active [PEERS] proctype member() {
@@ -234,17 +222,6 @@ end:	do
 		printf("peer %d leaves its past to peer %d\n", _pid, me.named)
 	}
 
-#if FORGETS
-	/* It witnesses no set from then on, but by the horizon. */
-	:: d_step {
-		has(FORGETS, _pid) && !has(forgot, _pid) ->
-		forgot = forgot | one(_pid); me.open = one(me.named); me.owed = 0; me.rooted = 0; me.informed = 0;
-		forgetOwnDates(); endLease();
-		missed[_pid] = (rule(FORGOT_BEFORE) -> 15 : missed[_pid]);
-		printf("peer %d forgets its sets\n", _pid)
-	}
-#endif
-
 #if PASSES_OVER
 	:: d_step {
 		me.named != _pid && settled(me.named, me.named) && entrusted(0) && entrusted(1) && entrusted(2) &&
@@ -272,8 +249,7 @@ end:	do
 init {
 	d_step {
 		for (i : 0 .. PEERS - 1) {
-			peer[i].open = one(0); peer[i].rooted = i == 0; peer[i].leased = i == 0; peer[i].steady = 1;
-			missed[i] = 14
+			peer[i].open = one(0); peer[i].rooted = i == 0; peer[i].leased = i == 0; peer[i].steady = 1
 		}
 		founded = 1
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // A voter with no copy lists a set for long after the replicas have closed it, and by then too few of that set
-// may be left to close it again. Until the horizon passes, a peer goes by the votes of its renewals. Those cast after
+// may be left to close it again. So a peer remembers the votes of its renewals. Those that were cast after
 // the voter had left the set close it for that voter, as they would have if it had renewed through them itself.
 
 // ballot is the last firm vote of a member of the peer's quorums.
@@ -22,8 +22,8 @@ type ballot struct {
 // ballots has the latest first.
 type ballots []ballot
 
-// with adds the votes of a quorum. It keeps up to one set's from before, until the horizon has passed them.
-func (b ballots) with(group []Report, named Set, horizon time.Duration) ballots {
+// with adds the votes of a quorum. It keeps room for those of one whole set before.
+func (b ballots) with(group []Report, named Set) ballots {
 	all := make(ballots, 0, max(len(b), len(group)))
 	for i := range group {
 		if r := &group[i]; !r.Liar && (r.Rooted || r.Informed) && r.isFirm() {
@@ -31,8 +31,7 @@ func (b ballots) with(group []Report, named Set, horizon time.Duration) ballots 
 		}
 	}
 	for _, old := range b {
-		replaced := slices.ContainsFunc(all, func(v ballot) bool { return v.from == old.from })
-		if old.asked >= horizon && len(all) < 2*ring.Voters && !replaced {
+		if len(all) < 2*ring.Voters && !slices.ContainsFunc(all, func(v ballot) bool { return v.from == old.from }) {
 			all = append(all, old)
 		}
 	}
@@ -53,23 +52,12 @@ func (b ballots) closedAfter(left time.Duration, s Set) bool {
 	return cast.carry(s, 0)
 }
 
-// SharesVotes reports whether Joined would keep all votes for earlier sets. The dead cannot cast those again.
-func (s *State) SharesVotes(other *State) bool {
-	return s.Reformed() || s.ballots.within(other.ballots, s.Named) && other.ballots.within(s.ballots, s.Named)
-}
-
-func (b ballots) within(other ballots, except Set) bool {
-	lost := func(v ballot) bool { return !v.named.Same(except) && !slices.ContainsFunc(other, v.same) }
-	return !slices.ContainsFunc(b, lost)
-}
-
-func (v ballot) same(w ballot) bool { return w.from == v.from && w.named.Same(v.named) }
-
 // Joined returns the state for its stretch and another with the same history. Only shared votes hold for both.
 func (s State) Joined(other *State) State {
 	var shared ballots
 	for _, v := range s.ballots {
-		if i := slices.IndexFunc(other.ballots, v.same); i >= 0 {
+		same := func(w ballot) bool { return w.from == v.from && w.named.Same(v.named) }
+		if i := slices.IndexFunc(other.ballots, same); i >= 0 {
 			v.asked = min(v.asked, other.ballots[i].asked)
 			shared = append(shared, v)
 		}

@@ -34,12 +34,7 @@ func (s State) Entrust(reports []Report) (State, bool) {
 }
 
 func (s *State) isHeir(r *Report) bool {
-	return r.leasedWithLeave(s.Named) && r.Asked >= s.EntrustFrom()
-}
-
-// leasedWithLeave reports whether it is from a replica of a set, with a lease that the voters before it have allowed.
-func (r *Report) leasedWithLeave(named Set) bool {
-	return r.Leased && r.Rooted && !r.Reformed() && named.Replicas().Has(r.From)
+	return r.Leased && r.Rooted && !r.Reformed() && r.Asked >= s.EntrustFrom() && s.Named.Replicas().Has(r.From)
 }
 
 // withLeave takes the sets that a peer has passed over off its own report, once most replicas have renewed past them.

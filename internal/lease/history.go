@@ -39,8 +39,6 @@ type History struct {
 	Informed bool `cbor:"-"`
 	// Left is when the peer stopped naming each of Open, on the lease clock. It is empty if that is not known.
 	Left []time.Duration `cbor:"-"`
-	// Began is, for a voter that came with no past, a time since which it has forgotten no set; else 0.
-	Began time.Duration `cbor:"-"`
 }
 
 // Reformed reports whether the set goes on without the leave of the voters before it.
@@ -51,9 +49,6 @@ func (h History) Shifted(by time.Duration) History {
 	h.Left = slices.Clone(h.Left)
 	for i := range h.Left {
 		h.Left[i] += by
-	}
-	if h.Began != 0 {
-		h.Began += by
 	}
 	return h
 }
@@ -121,7 +116,7 @@ func (h *History) bound() {
 		pool := poolOf(*list)
 		*list, h.Left = []Set{pool[max(len(pool)-MaxPool, 0):]}, nil
 		if len(pool) > MaxPool {
-			h.Rooted, h.Informed, h.Began = false, false, 0
+			h.Rooted, h.Informed = false, false
 		}
 	}
 }
@@ -129,7 +124,7 @@ func (h *History) bound() {
 // Restarted returns the state after a restart, when the disk may be an old one. Only polls from
 // since on count: by then no writer still counts on an acknowledgement from before the restart.
 func (s State) Restarted(since time.Duration) State {
-	s.Proven, s.Active, s.Since, s.AsOf, s.Left, s.Began = false, false, since, 0, nil, 0
+	s.Proven, s.Active, s.Since, s.AsOf, s.Left = false, false, since, 0, nil
 	return s
 }
 
@@ -160,7 +155,7 @@ func (h *History) doubt(wall time.Time, stuck time.Duration) {
 // Equal reports whether two histories say the same. Either's Waited then holds for both.
 func (h *History) Equal(other *History) bool {
 	return h.Rooted == other.Rooted && h.Informed == other.Informed && h.OnlySplit == other.OnlySplit &&
-		h.Proven == other.Proven && h.Active == other.Active && h.ProvenIn == other.ProvenIn && h.Began == other.Began &&
+		h.Proven == other.Proven && h.Active == other.Active && h.ProvenIn == other.ProvenIn &&
 		h.DoubtUntil == other.DoubtUntil && h.BrokenUntil == other.BrokenUntil && h.SureAt == other.SureAt &&
 		slices.Equal(h.Left, other.Left) && slices.EqualFunc(h.Forced, other.Forced, Set.Same) &&
 		slices.EqualFunc(h.Open, other.Open, Set.Same) && slices.EqualFunc(h.Owed, other.Owed, Set.Same)

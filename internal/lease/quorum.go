@@ -26,9 +26,7 @@ type demand struct {
 	in    scope
 	// heldTo is the time before which the peer has every write in that scope, or owes it.
 	heldTo time.Duration
-	// leasedAt is when its last lease with the voters' leave began, or 0.
-	leasedAt time.Duration
-	// earlier are the votes of its last renewals.
+	// earlier are the votes of its renewals so far.
 	earlier ballots
 	// mayOwe says which replicas it would do without. It is set where the scope is voted.
 	mayOwe func(replicas Set) bool
@@ -56,18 +54,13 @@ func (d *demand) newestQuorum(greatest []Report) []Report {
 // Dropping those whose needs are not met means that a liar who lists dead sets only excludes itself.
 func (d *demand) quorum(group []Report) []Report {
 	anchors := func(r Report) bool { return !r.VoteOnly && r.anchors(d.in) }
-	var horizon time.Duration
-	var voters []Report
 	unclosed := func(s Set) bool {
 		excused := d.in == sinceReforming || d.lenient && d.mayOwe(s) && outvotes(group, s, d.named)
-		return !excused && !closes(voters, s, d.named)
+		return !excused && !closes(group, s, d.named)
 	}
 	needed := func(s Set) bool { return d.in != voted || !d.mayOwe(s) }
 	needy := func(r Report) bool {
 		for i, open := range r.Open {
-			if r.leftAt(i) < horizon {
-				continue
-			}
 			// What followed a set that the peer has closed is in its own history, so it must be in the group.
 			if unclosed(open) && (group[0].From != d.self || !d.earlier.closedAfter(r.leftAt(i), open)) {
 				return true
@@ -75,11 +68,7 @@ func (d *demand) quorum(group []Report) []Report {
 		}
 		return slices.ContainsFunc(r.Forced, unclosed) || slices.ContainsFunc(d.uncopied(&r.History, group), needed)
 	}
-	for (d.hasReplicas(group) || d.mayOweReplicas(group)) && slices.ContainsFunc(group, anchors) {
-		horizon = d.horizon(group)
-		if voters = informed(group, horizon); unclosed(d.named) {
-			return nil
-		}
+	for (d.hasReplicas(group) || d.mayOweReplicas(group)) && !unclosed(d.named) && slices.ContainsFunc(group, anchors) {
 		first := slices.IndexFunc(group, needy)
 		if first < 0 {
 			return group
@@ -102,11 +91,9 @@ func (d *demand) mayOweReplicas(group []Report) bool {
 
 // uncopied returns the replicas of each set in a history whose writes the group may lack. A voter with no copy
 // lists a set for long after the replicas have retired it, so one that it left before heldTo is of no account.
-// Nor is one whose writes the heirs have.
 func (d *demand) uncopied(h *History, group []Report) (sets []Set) {
 	for i, open := range h.Open {
-		if (d.heldTo == 0 || h.leftAt(i) >= d.heldTo) && !holdsWrites(group, open.Replicas(), d.named, d.in) &&
-			h.leftAt(i) >= d.heirsHorizon(group) {
+		if (d.heldTo == 0 || h.leftAt(i) >= d.heldTo) && !holdsWrites(group, open.Replicas(), d.named, d.in) {
 			sets = append(sets, open.Replicas())
 		}
 	}

@@ -63,7 +63,7 @@ func (s *State) force(group []Report) {
 	if len(s.Forced) == 0 {
 		s.Forced = []Set{s.Named} // only a renewal with the voters' leave ends a re-forming
 	}
-	s.Open, s.Left, s.Began, s.Active = nil, nil, 0, true
+	s.Open, s.Left, s.Active = nil, nil, true
 }
 
 func replicasOf(sets []Set) (replicas []Set) {

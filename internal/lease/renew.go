@@ -81,9 +81,6 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 		if d.self = self.ID; s.Rooted {
 			d.earlier = s.ballots
 		}
-		if s.Rooted && !s.Reformed() {
-			d.leasedAt = s.AsOf
-		}
 		greatest := d.quorum(voters)
 		group := d.newestQuorum(greatest)
 		if !s.mayJoin(self.ID, group) {
@@ -91,9 +88,9 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 			continue
 		}
 		s.History = d.outcome(s.History, self, group, usable)
+		s.ballots = s.ballots.with(greatest, s.Named)
 		s.countWaits(usable)
 		s.AsOf = max(s.AsOf, group[len(group)-1].Asked)
-		s.ballots = s.ballots.with(greatest, s.Named, s.AsOf-Term)
 		return s, true
 	}
 	if s.Rooted && !s.Reformed() && stuck < Patience {
@@ -167,9 +164,8 @@ func (s *State) newDebts(reports []Report, stuck time.Duration) (choices []func(
 		choices = append(choices, attested)
 	}
 	// A re-formed set has a lease, and so is never stuck. A roll call can end a debt to peers that it knows.
-	// So one that is stuck takes on such debts before anyone re-forms it, which loses the dates of the voters' sets.
-	if s.Reformed() || stuck >= Forbearance && len(s.Open) > 0 {
-		known := slices.Concat(union(slices.Concat(s.Forced, s.Open), s.Named)...)
+	if s.Reformed() {
+		known := slices.Concat(union(s.Forced, s.Named)...)
 		choices = append(choices, func(set Set) bool { return attested(set) || set.within(known) })
 	}
 	if stuck >= Suspicion {

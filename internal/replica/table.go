@@ -92,17 +92,8 @@ type table struct {
 	stretches []stretch
 	// breaks is the count of the standing's breaks that the stretches take account of.
 	breaks int
-	// stepped is when its step began, on the lease clock, and published is when that ended.
-	stepped   time.Duration
-	published time.Time
-}
-
-// clock returns a time that has passed on the clock of the table's dates, which has not jumped since the step.
-func (t *table) clock() time.Duration {
-	if t.published.IsZero() {
-		return 0
-	}
-	return t.stepped + time.Since(t.published)
+	// stepped is when it was published.
+	stepped time.Duration
 }
 
 // unknownBreaks is the count in a copy's table, which therefore begins with a break. Its original may have had one since, or named other sets.
@@ -155,20 +146,6 @@ func (t *table) proven() bool {
 // windowProven is proven without the stretches that the peer has been pushed out of, which it no longer renews.
 func (t *table) windowProven() bool {
 	return t.holdsAny(span{Hi: ^ring.Position(0)}) && !slices.ContainsFunc(t.stretches, func(s stretch) bool { return s.held() && !s.Proven })
-}
-
-// forgets reports whether it has no history of some span of which an earlier table has one.
-func (t *table) forgets(earlier *table) bool {
-	var lost spans
-	for i := range earlier.stretches {
-		if i >= len(t.stretches) || t.stretches[i].span != earlier.stretches[i].span {
-			lost = append(lost, earlier.stretches[i].span)
-		}
-	}
-	for i := 0; i < len(t.stretches) && len(lost) > 0; i++ {
-		lost = lost.minus(t.stretches[i].span)
-	}
-	return len(lost) > 0
 }
 
 // spans returns where the peer keeps a copy.
@@ -243,7 +220,7 @@ func (t *table) redraw(view *overlay.View, self ring.Position, now time.Duration
 func (s stretch) begun(wary bool, blank func(stretch) (lease.State, bool)) stretch {
 	state, copies := blank(s)
 	if s.State, s.bare = state, !copies; !s.Rooted && !s.Informed && (wary || !s.Proven) {
-		state.Named, state.Began, s.Began = nil, 0, 0
+		state.Named = nil
 		s.confirmed = &state
 	}
 	return s
@@ -267,8 +244,7 @@ func (t *table) coalesce() {
 		if n := len(joined) - 1; n >= 0 {
 			if last := &joined[n]; last.Hi+1 == s.Lo && last.rank == s.rank && last.name == s.name &&
 				last.bare == s.bare && last.AsOf == s.AsOf && last.Settled() == s.Settled() &&
-				last.Equal(&s.History) && last.sameProposal(&s) && last.roll.same(&s.roll) &&
-				last.SharesVotes(&s.State) {
+				last.Equal(&s.History) && last.sameProposal(&s) && last.roll.same(&s.roll) {
 				last.State = last.Joined(&s.State)
 				last.Hi, last.Since = s.Hi, max(last.Since, s.Since)
 				if s.resumed.After(last.resumed) {

@@ -36,21 +36,6 @@ func (t *table) waited(from, to passage) *table {
 	return next
 }
 
-// redate keeps what the peer and its partners did from seeming longer ago because the lease clock has jumped.
-func (l *leasing) redate(jump time.Duration) {
-	if jump == 0 {
-		return
-	}
-	l.forgotAt += jump
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, p := range l.partners {
-		for i := range p.stretches {
-			p.stretches[i].History = p.stretches[i].History.Shifted(jump)
-		}
-	}
-}
-
 // splitHealed reports whether the other side of a split has just come back. Its day then begins anew,
 // or the mark could run out before the roll has been called.
 func (l *leasing) splitHealed(stands standing.Report) bool {

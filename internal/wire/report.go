@@ -51,8 +51,6 @@ type packedStretch struct {
 	// The waits are in minutes.
 	DoubtWaited  uint16 `cbor:"13,keyasint,omitzero"`
 	BrokenWaited uint16 `cbor:"14,keyasint,omitzero"`
-
-	Began time.Duration `cbor:"15,keyasint,omitzero"`
 }
 
 // flags are in the order of their bits.
@@ -100,7 +98,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 		}
 		packed.Stretches = append(packed.Stretches, packedStretch{
 			Skipped: s.Span.Lo - next, Width: s.Span.Hi - s.Span.Lo, Named: s.Named, Flags: flags,
-			Open: pack(h.Open), Owed: pack(h.Owed), Forced: pack(h.Forced), Left: h.Left, Began: h.Began,
+			Open: pack(h.Open), Owed: pack(h.Owed), Forced: pack(h.Forced), Left: h.Left,
 			ProvenIn: h.ProvenIn, DoubtUntil: h.DoubtUntil, BrokenUntil: h.BrokenUntil, SureAt: h.SureAt,
 			DoubtWaited: uint16(waited.Doubt / time.Minute), BrokenWaited: uint16(waited.Broken / time.Minute),
 		})
@@ -128,7 +126,7 @@ func (r *Report) UnmarshalCBOR(encoded []byte) error {
 	var next ring.Position
 	for _, s := range packed.Stretches {
 		h := lease.History{
-			Forced: pick(sets, s.Forced, lease.MaxSets, &valid), Left: s.Left, Began: s.Began,
+			Forced: pick(sets, s.Forced, lease.MaxSets, &valid), Left: s.Left,
 			Open: pick(sets, s.Open, lease.MaxSets, &valid), Owed: pick(sets, s.Owed, lease.MaxSets, &valid),
 			ProvenIn: s.ProvenIn, DoubtUntil: s.DoubtUntil, BrokenUntil: s.BrokenUntil, SureAt: s.SureAt,
 			Waited: lease.Waits{Doubt: time.Duration(s.DoubtWaited) * time.Minute, Broken: time.Duration(s.BrokenWaited) * time.Minute},

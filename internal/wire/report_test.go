@@ -39,7 +39,6 @@ func randomReport(rng *rand.Rand, stretches int) (report wire.Report) {
 		}})
 		last := &report[i]
 		last.Leased, last.Bare, last.History.Informed, last.History.Forced = i%2 == 0, i%3 == 0, i%5 == 0, sets()
-		last.History.Began = time.Duration(i%2) * time.Hour
 		for range last.History.Open {
 			last.History.Left = append(last.History.Left, time.Duration(rng.Int64()))
 		}

@@ -83,15 +83,24 @@ func TestWhatARetiredMajoritySavedIsFlaggedAsMissing(t *testing.T) {
 }
 
 func TestAPostOutlivesTheRetirementOfMostOfItsStandIns(t *testing.T) {
+	retireMostStandIns(t, time.Minute, time.Minute, Due)
+}
+
+func TestAPostOutlivesTheRetirementOfStandInsThatHadJustBegun(t *testing.T) {
+	retireMostStandIns(t, 0, 40*time.Second, 8*time.Second)
+}
+
+// retireMostStandIns waits before the voters' nap, before the post, and before the deaths.
+func retireMostStandIns(t *testing.T, toNap, toPost, toDeaths time.Duration) {
 	OverDays(t, 27, 0, func(t *testing.T, c *Calendar) {
-		time.Sleep(time.Minute)
+		time.Sleep(toNap)
 		ranked := c.RankedAt("storm")
 		voters, survivors, dead, rest := ranked[:9], ranked[9:11], ranked[11:16], ranked[16:]
 		writer := c.Phone()
 		wakeVoters := putToSleep(voters)
-		time.Sleep(time.Minute)
+		time.Sleep(toPost)
 		posts := []api.Receipt{c.Save(writer, api.Draft{Text: "storm"})}
-		time.Sleep(Due)
+		time.Sleep(toDeaths)
 		c.KillAll(append([]*Peer{writer}, dead...))
 		wakeSurvivors := putToSleep(survivors)
 		time.Sleep(20 * time.Second)
