@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -22,17 +23,26 @@ func inLargeNetwork(t *testing.T, test func(w *world, voters []*device)) {
 }
 
 // saveWithin publishes a post with the word, and requires it to be saved in time.
-func (w *world) saveWithin(limit time.Duration) (id string) {
+func (w *world) saveWithin(limit time.Duration) string {
+	w.Helper()
+	id, err := w.trySaveWithin(limit)
+	if err != nil {
+		w.Fatal(err)
+	}
+	return id
+}
+
+func (w *world) trySaveWithin(limit time.Duration) (id string, _ error) {
 	w.Helper()
 	began := time.Now()
 	id = must(w.writer.Publish(w.ctx, api.Draft{Text: word})).ID
 	for must(w.writer.Receipt(w.ctx, id)).State != api.Saved {
 		if time.Sleep(100 * time.Millisecond); time.Since(began) > limit {
-			w.Fatalf("a post is not saved after %v", limit)
+			return id, fmt.Errorf("a post is not saved after %v", limit)
 		}
 	}
 	w.Logf("saved after %v", time.Since(began).Round(100*time.Millisecond))
-	return id
+	return id, nil
 }
 
 func serves(d *device) bool {
