@@ -284,12 +284,14 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 
 ## Further bugs
 
+- [bug-abandoned-turn-kills-peer](bug-abandoned-turn-kills-peer.md)
 - [bug-advertise-without-hairpin](bug-advertise-without-hairpin.md)
 - [bug-all-relays-busy](bug-all-relays-busy.md)
 - [bug-any-page-reads-closed-gateway](bug-any-page-reads-closed-gateway.md)
 - [bug-api-flag-waits-for-a-stalled-peer](bug-api-flag-waits-for-a-stalled-peer.md)
 - [bug-app-delete-refused-by-slow-clock](bug-app-delete-refused-by-slow-clock.md)
 - [bug-apps-crossing-edits-lose-one](bug-apps-crossing-edits-lose-one.md)
+- [bug-apps-withdrawal-misses-pending-parts](bug-apps-withdrawal-misses-pending-parts.md)
 - [bug-backlog-saves-nothing-for-minutes](bug-backlog-saves-nothing-for-minutes.md)
 - [bug-borrower-wastes-loans](bug-borrower-wastes-loans.md)
 - [bug-bring-amplifies](bug-bring-amplifies.md)
@@ -307,9 +309,12 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-closed-founder-blames-own-members](bug-closed-founder-blames-own-members.md)
 - [bug-closed-founder-never-says-so](bug-closed-founder-never-says-so.md)
 - [bug-closed-gateway-answers-strangers](bug-closed-gateway-answers-strangers.md)
+- [bug-closed-lanes-swamp-the-home](bug-closed-lanes-swamp-the-home.md)
 - [bug-confirmed-edit-revives-undone-field](bug-confirmed-edit-revives-undone-field.md)
+- [bug-confirmed-part-lost-at-next-publishing](bug-confirmed-part-lost-at-next-publishing.md)
 - [bug-confirmed-rename-is-dropped](bug-confirmed-rename-is-dropped.md)
 - [bug-copies-and-losses-look-alike](bug-copies-and-losses-look-alike.md)
+- [bug-copies-relist-unmuted-keys](bug-copies-relist-unmuted-keys.md)
 - [bug-corrected-clock-revives-profile](bug-corrected-clock-revives-profile.md)
 - [bug-crossing-edits-lose-one](bug-crossing-edits-lose-one.md)
 - [bug-crossing-publishing-relists-keys](bug-crossing-publishing-relists-keys.md)
@@ -325,6 +330,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-deletes-grow-store-past-max-disk](bug-deletes-grow-store-past-max-disk.md)
 - [bug-departures-cost-a-majority](bug-departures-cost-a-majority.md)
 - [bug-dispute-unflagged-while-copied](bug-dispute-unflagged-while-copied.md)
+- [bug-edit-held-by-an-unsaved-one](bug-edit-held-by-an-unsaved-one.md)
 - [bug-empty-answer-beside-references](bug-empty-answer-beside-references.md)
 - [bug-everybody-answers-and-nobody-saves](bug-everybody-answers-and-nobody-saves.md)
 - [bug-excluded-name-shown-in-a-stall](bug-excluded-name-shown-in-a-stall.md)
@@ -336,7 +342,10 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-false-home-erases-profile](bug-false-home-erases-profile.md)
 - [bug-false-home-stops-a-lane](bug-false-home-stops-a-lane.md)
 - [bug-far-device-refuses-every-edit](bug-far-device-refuses-every-edit.md)
+- [bug-far-restorers-are-not-heeded](bug-far-restorers-are-not-heeded.md)
 - [bug-fast-clock-parks-rechecks](bug-fast-clock-parks-rechecks.md)
+- [bug-feeds-of-other-sizes-starve-one](bug-feeds-of-other-sizes-starve-one.md)
+- [bug-feeds-starve-in-silence](bug-feeds-starve-in-silence.md)
 - [bug-flagged-answers-show-replaced-records](bug-flagged-answers-show-replaced-records.md)
 - [bug-flagged-people-end-at-400](bug-flagged-people-end-at-400.md)
 - [bug-fold-panics-among-many-hot-words](bug-fold-panics-among-many-hot-words.md)
@@ -361,7 +370,9 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-heavy-loss-passes-for-a-thin-link](bug-heavy-loss-passes-for-a-thin-link.md)
 - [bug-held-edit-undoes-later-one](bug-held-edit-undoes-later-one.md)
 - [bug-held-part-relists-withdrawn-keys](bug-held-part-relists-withdrawn-keys.md)
+- [bug-held-posts-lock-caller-out](bug-held-posts-lock-caller-out.md)
 - [bug-hex-name-exports-nothing](bug-hex-name-exports-nothing.md)
+- [bug-horizon-hides-a-post](bug-horizon-hides-a-post.md)
 - [bug-hostile-gateway-drops-writes](bug-hostile-gateway-drops-writes.md)
 - [bug-idle-connections-hang-gateway](bug-idle-connections-hang-gateway.md)
 - [bug-import-advice-publishes-private-instagram](bug-import-advice-publishes-private-instagram.md)
@@ -370,6 +381,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-import-drops-quotes-and-attached-text](bug-import-drops-quotes-and-attached-text.md)
 - [bug-import-ignores-bluesky-signed-in-label](bug-import-ignores-bluesky-signed-in-label.md)
 - [bug-import-in-minutes-revives-deleted](bug-import-in-minutes-revives-deleted.md)
+- [bug-import-loses-restarted-peer](bug-import-loses-restarted-peer.md)
 - [bug-import-passes-over-instagram-files](bug-import-passes-over-instagram-files.md)
 - [bug-import-publishes-row-marked-private](bug-import-publishes-row-marked-private.md)
 - [bug-invitation-after-a-time-refused](bug-invitation-after-a-time-refused.md)
@@ -392,6 +404,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-live-search-stalls-behind-nginx](bug-live-search-stalls-behind-nginx.md)
 - [bug-live-to-me-keeps-old-key](bug-live-to-me-keeps-old-key.md)
 - [bug-lone-handover-dropped](bug-lone-handover-dropped.md)
+- [bug-lone-peer-never-stops](bug-lone-peer-never-stops.md)
 - [bug-long-chain-stops-writes](bug-long-chain-stops-writes.md)
 - [bug-long-list-unhides-kept-keys](bug-long-list-unhides-kept-keys.md)
 - [bug-long-s-passes-for-as](bug-long-s-passes-for-as.md)
@@ -405,10 +418,13 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-mapped-homes-never-restart](bug-mapped-homes-never-restart.md)
 - [bug-mapped-port-outlives-its-router](bug-mapped-port-outlives-its-router.md)
 - [bug-max-disk-never-says-full](bug-max-disk-never-says-full.md)
+- [bug-missed-pings-escape-a-ban](bug-missed-pings-escape-a-ban.md)
+- [bug-module-blames-honest-gateway](bug-module-blames-honest-gateway.md)
 - [bug-module-drops-from-name](bug-module-drops-from-name.md)
 - [bug-module-drops-people-by-zero-width-space](bug-module-drops-people-by-zero-width-space.md)
 - [bug-module-drops-true-posts-of-usernames](bug-module-drops-true-posts-of-usernames.md)
 - [bug-module-signs-backdated-profile](bug-module-signs-backdated-profile.md)
+- [bug-module-takes-parts-of-words](bug-module-takes-parts-of-words.md)
 - [bug-module-takes-usernames-on-trust](bug-module-takes-usernames-on-trust.md)
 - [bug-most-voters-lost-stop-writes](bug-most-voters-lost-stop-writes.md)
 - [bug-mute-list-wiped-by-new-device](bug-mute-list-wiped-by-new-device.md)
@@ -423,8 +439,10 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-no-look-after-a-day](bug-no-look-after-a-day.md)
 - [bug-null-as-purges-default](bug-null-as-purges-default.md)
 - [bug-offline-edit-loses-to-earlier-edit](bug-offline-edit-loses-to-earlier-edit.md)
+- [bug-old-cutoffs-stop-purges](bug-old-cutoffs-stop-purges.md)
 - [bug-old-permit-keeps-posts-out](bug-old-permit-keeps-posts-out.md)
 - [bug-old-unmute-delists-key](bug-old-unmute-delists-key.md)
+- [bug-one-death-then-four](bug-one-death-then-four.md)
 - [bug-one-liar-shows-a-siblings-old-name](bug-one-liar-shows-a-siblings-old-name.md)
 - [bug-one-liars-debt-flags-a-day](bug-one-liars-debt-flags-a-day.md)
 - [bug-one-member-bans-honest-peers](bug-one-member-bans-honest-peers.md)
@@ -445,16 +463,20 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-page-resends-cancelled-edit](bug-page-resends-cancelled-edit.md)
 - [bug-page-saves-profile-without-held-fields](bug-page-saves-profile-without-held-fields.md)
 - [bug-page-try-again-drops-first-page](bug-page-try-again-drops-first-page.md)
+- [bug-paging-in-a-rolling-upgrade](bug-paging-in-a-rolling-upgrade.md)
+- [bug-paging-spends-the-upload](bug-paging-spends-the-upload.md)
 - [bug-pending-change-empties-list](bug-pending-change-empties-list.md)
 - [bug-pending-rename-hides-person](bug-pending-rename-hides-person.md)
 - [bug-pending-withdrawal-crosses-later-publishing](bug-pending-withdrawal-crosses-later-publishing.md)
 - [bug-people-paging-sticks-on-long-bios](bug-people-paging-sticks-on-long-bios.md)
 - [bug-person-edited-between-pages](bug-person-edited-between-pages.md)
+- [bug-polled-purges-flood-a-thin-link](bug-polled-purges-flood-a-thin-link.md)
 - [bug-port-stays-unmapped-after-an-outage](bug-port-stays-unmapped-after-an-outage.md)
 - [bug-post-on-absent-replica-outlives-purge](bug-post-on-absent-replica-outlives-purge.md)
 - [bug-private-mute-published-while-waiting](bug-private-mute-published-while-waiting.md)
 - [bug-profile-edit-never-saved-on-a-slow-link](bug-profile-edit-never-saved-on-a-slow-link.md)
 - [bug-profile-twins](bug-profile-twins.md)
+- [bug-profile-waits-after-retirement](bug-profile-waits-after-retirement.md)
 - [bug-profiles-in-card-shard-stop-author](bug-profiles-in-card-shard-stop-author.md)
 - [bug-proxy-merges-gateway-callers](bug-proxy-merges-gateway-callers.md)
 - [bug-purge-misses-unrestored-post](bug-purge-misses-unrestored-post.md)
@@ -481,6 +503,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-replays-depend-on-the-checkout](bug-replays-depend-on-the-checkout.md)
 - [bug-reply-to-first-id-unfound](bug-reply-to-first-id-unfound.md)
 - [bug-reply-waits-for-held-post](bug-reply-waits-for-held-post.md)
+- [bug-restart-forgets-bans](bug-restart-forgets-bans.md)
 - [bug-restarted-edit-wipes-saved-edit](bug-restarted-edit-wipes-saved-edit.md)
 - [bug-restarted-holders-stop-in-a-cut](bug-restarted-holders-stop-in-a-cut.md)
 - [bug-restarted-peers-join-before-copying](bug-restarted-peers-join-before-copying.md)
@@ -494,7 +517,9 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-restored-peer-cuts-off-all-three](bug-restored-peer-cuts-off-all-three.md)
 - [bug-restored-peer-is-banned](bug-restored-peer-is-banned.md)
 - [bug-restorer-stops-with-its-posts](bug-restorer-stops-with-its-posts.md)
+- [bug-restorers-flag-outlasts-its-day](bug-restorers-flag-outlasts-its-day.md)
 - [bug-restorers-silence-ends-the-flag](bug-restorers-silence-ends-the-flag.md)
+- [bug-restorers-turned-clients-drop-flags](bug-restorers-turned-clients-drop-flags.md)
 - [bug-restoring-flag-has-holes](bug-restoring-flag-has-holes.md)
 - [bug-restoring-is-unflagged](bug-restoring-is-unflagged.md)
 - [bug-retire-loses-surviving-post](bug-retire-loses-surviving-post.md)
@@ -510,7 +535,9 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-seen-rename-hides-person](bug-seen-rename-hides-person.md)
 - [bug-shared-authors-counted-again](bug-shared-authors-counted-again.md)
 - [bug-short-references-hide-ties](bug-short-references-hide-ties.md)
+- [bug-slow-clock-takes-an-expired-invitation](bug-slow-clock-takes-an-expired-invitation.md)
 - [bug-slow-disk-answers-posts-late](bug-slow-disk-answers-posts-late.md)
+- [bug-slow-disks-set-off-appeals](bug-slow-disks-set-off-appeals.md)
 - [bug-slow-link-cannot-withdraw-or-leave](bug-slow-link-cannot-withdraw-or-leave.md)
 - [bug-small-mtu-hides-words](bug-small-mtu-hides-words.md)
 - [bug-small-refusal-hides-a-full-disk](bug-small-refusal-hides-a-full-disk.md)
@@ -519,8 +546,11 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-spaced-deaths-stop-a-range](bug-spaced-deaths-stop-a-range.md)
 - [bug-stale-roll-call-hides-post](bug-stale-roll-call-hides-post.md)
 - [bug-stale-votes](bug-stale-votes.md)
+- [bug-stand-ins-lose-restoring-flag](bug-stand-ins-lose-restoring-flag.md)
 - [bug-starved-stream-is-silent](bug-starved-stream-is-silent.md)
+- [bug-stopping-most-cuts-off-the-rest](bug-stopping-most-cuts-off-the-rest.md)
 - [bug-strangers-visits-starve-searches](bug-strangers-visits-starve-searches.md)
+- [bug-stream-drops-late-posts-that-it-reads](bug-stream-drops-late-posts-that-it-reads.md)
 - [bug-stream-keeps-first-id](bug-stream-keeps-first-id.md)
 - [bug-stream-misses-deletes-of-hidden-authors](bug-stream-misses-deletes-of-hidden-authors.md)
 - [bug-swamped-member-calls-itself-unreachable](bug-swamped-member-calls-itself-unreachable.md)
@@ -528,6 +558,7 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-thin-member-floods-and-keeps-its-posts](bug-thin-member-floods-and-keeps-its-posts.md)
 - [bug-three-crossing-edits-lose-one](bug-three-crossing-edits-lose-one.md)
 - [bug-three-holders-hold-back-news](bug-three-holders-hold-back-news.md)
+- [bug-three-liars-empty-a-neighbourhood](bug-three-liars-empty-a-neighbourhood.md)
 - [bug-three-liars-feign-a-fold-or-outline](bug-three-liars-feign-a-fold-or-outline.md)
 - [bug-three-liars-give-a-whole-answer](bug-three-liars-give-a-whole-answer.md)
 - [bug-three-peers-on-one-machine](bug-three-peers-on-one-machine.md)
@@ -536,9 +567,14 @@ Each `bug-` entry has a symptom, its cause and what was done. Most are fixed; [t
 - [bug-to-me-without-identity](bug-to-me-without-identity.md)
 - [bug-tombstone-hides-post-in-fold](bug-tombstone-hides-post-in-fold.md)
 - [bug-tombstone-travels-without-its-duty](bug-tombstone-travels-without-its-duty.md)
+- [bug-tombstones-stop-a-purge-on-a-thin-link](bug-tombstones-stop-a-purge-on-a-thin-link.md)
 - [bug-twin-keys-ban-honest-replicas](bug-twin-keys-ban-honest-replicas.md)
 - [bug-two-crowds-two-sides](bug-two-crowds-two-sides.md)
+- [bug-two-dissenters-and-a-loss](bug-two-dissenters-and-a-loss.md)
+- [bug-two-replicas-lose-leases-in-a-storm](bug-two-replicas-lose-leases-in-a-storm.md)
+- [bug-two-restorers-flag-nothing](bug-two-restorers-flag-nothing.md)
 - [bug-two-ups-share-a-token](bug-two-ups-share-a-token.md)
+- [bug-unanswered-edit-wipes-saved-edit](bug-unanswered-edit-wipes-saved-edit.md)
 - [bug-undone-edit-is-held](bug-undone-edit-is-held.md)
 - [bug-undone-edit-is-published](bug-undone-edit-is-published.md)
 - [bug-undrained-rename-shows-old-name](bug-undrained-rename-shows-old-name.md)
