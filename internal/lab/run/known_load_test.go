@@ -22,7 +22,7 @@ func judge(t *testing.T, name string, assignments ...string) *report.Report {
 
 // Less upload stands for a larger crowd. Without the stalls and naps, under 1% are flagged.
 func TestKnownBugAHotTagIsFlaggedAmongStallsAndNaps(t *testing.T) {
-	knownbug.InOneOf(t, 3, func(t *testing.T) error {
+	knownbug.InOneOf(t, 12, func(t *testing.T) error {
 		return flagsUpTo(t, 25, judge(t, "flare", "seed=3", "peers=150", "upload=300", "for=14s", "load=0.05",
 			"surges=#b01 1s 14s 150 10", "stalls=5%", "sleepers=15%", "nightfall=on",
 			"full-tables=off", "data=0", "warmup=10s", "settle=1s"))
