@@ -92,6 +92,7 @@ Also: [exports](exports.md).
 
 ## The lab
 
+- [what-the-fixes-cost](what-the-fixes-cost.md): storms against the fourth release.
 - [climbing-to-full-size](climbing-to-full-size.md): each run on many machines, with its question and its answer.
 - [earlier-figures](earlier-figures.md): runs that no longer describe the product. *Replaced* by [performance](../docs/performance.md).
 - [lab-steps](lab-steps.md): a slowed clock that follows the load.

@@ -1,6 +1,6 @@
 # Three peers on one machine were a whole quorum
 
-Open. The fix below is built (238e9779) and passes its own tests, but is not in the product: it has had no full run, and would break networks that are started on one LAN address.
+Open. The fix below was built and passed its own tests, but is not in the product: it has had no full run, and would break networks that are started on one LAN address.
 
 **Found by** reading the operator's guide, whose only guard was its advice, and then shown in virtual time.
 
