@@ -25,7 +25,7 @@ linters:
       - std-error-handling
     rules:
       # These tests read as stories in the words of their harness.
-      - path: internal/node/tests/
+      - path: internal/tests/
         source: '\. ".*/internal/lab/world"'
         text: dot.imports
 

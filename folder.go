@@ -9,10 +9,10 @@ import (
 	"path/filepath"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/copymark"
+	"github.com/murmur-search/murmur/internal/disk/copymark"
+	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/replica"
-	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/server/replica"
 )
 
 const storeFile = "store.db"

@@ -13,8 +13,8 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/murmur-search/murmur/internal/gateway"
-	"github.com/murmur-search/murmur/internal/httpapi"
+	"github.com/murmur-search/murmur/internal/app/gateway"
+	"github.com/murmur-search/murmur/internal/app/httpapi"
 )
 
 const (

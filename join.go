@@ -2,7 +2,7 @@ package murmur
 
 import (
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/invitation"
+	"github.com/murmur-search/murmur/internal/net/invitation"
 	"github.com/murmur-search/murmur/internal/node"
 )
 

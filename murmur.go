@@ -27,11 +27,11 @@ import (
 	"path/filepath"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/base/network"
+	"github.com/murmur-search/murmur/internal/base/quietio"
+	"github.com/murmur-search/murmur/internal/net/portmap"
+	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/portmap"
-	"github.com/murmur-search/murmur/internal/quietio"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // socketBuffer holds a burst of requests while the process is not running.

@@ -2,7 +2,7 @@ package murmur
 
 import (
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/disk/store"
 )
 
 type (

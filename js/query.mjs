@@ -1,4 +1,4 @@
-// Reads a query's phrases, operators and groups, as internal/text does in operators.go and groups.go.
+// Reads a query's phrases, operators and groups, as internal/data/text does in operators.go and groups.go.
 
 /** @typedef {{typed: string, minus?: boolean, bracket?: boolean}} Piece */
 

@@ -1,4 +1,4 @@
-// Folds a text and cuts it into words, as internal/text does in fold.go and scan.go.
+// Folds a text and cuts it into words, as internal/data/text does in fold.go and scan.go.
 // A peer's tables are frozen at Unicode 15.0, so later characters may be read otherwise here.
 
 /** @type {(names: string) => string} */
@@ -112,7 +112,7 @@ const commonEnding = /^(?:com|org|net|edu|gov|mil|int|info|biz|app|dev|xyz|socia
 const countryEnding = /^(?!js|ts|py|rb|rs|go|sh|md|cs|gz|db)[a-z]{2}$/;
 
 /**
- * Returns the run of tokens around one that dots and hyphens join, as internal/text does in hosts.go.
+ * Returns the run of tokens around one that dots and hyphens join, as internal/data/text does in hosts.go.
  * @param {Token[]} tokens
  * @param {number} at
  */
@@ -191,7 +191,7 @@ const finalTwins = new Map(["ةه", "هة", "ىي", "يى"].map(([from, to]) => 
 const withoutClitic = (joined) => joined.replace(/^(?:(?:وب|[وبكف])ال|و?لل)(?=..)/u, "ال").replace(/^و(?=...)/u, "");
 
 /**
- * Returns the spaced words of a post in both of its readings, as internal/text has them in reread.go.
+ * Returns the spaced words of a post in both of its readings, as internal/data/text has them in reread.go.
  * @param {string} text
  */
 export function wordsIn(text) {

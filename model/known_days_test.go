@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 )
 
 func TestKnownBugADaysEndBesideAnUnmetCrowdLeavesTwoSides(t *testing.T) {

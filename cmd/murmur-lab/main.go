@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/murmur-search/murmur/internal/data/text"
 	"github.com/murmur-search/murmur/internal/lab/run"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
-	"github.com/murmur-search/murmur/internal/text"
 )
 
 // Exit codes.

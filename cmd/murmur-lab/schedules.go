@@ -18,8 +18,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/murmur-search/murmur/internal/data/text"
 	"github.com/murmur-search/murmur/internal/lab/check"
-	"github.com/murmur-search/murmur/internal/text"
 )
 
 type schedulesOptions struct {

@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/localnet"
-	"github.com/murmur-search/murmur/internal/text"
+	"github.com/murmur-search/murmur/internal/app/localnet"
+	"github.com/murmur-search/murmur/internal/data/text"
 )
 
 // The defaults make a test of some seconds. docs/operating.md has the command for a large run.

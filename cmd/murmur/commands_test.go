@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/httpapi"
+	"github.com/murmur-search/murmur/internal/app/httpapi"
 )
 
 func TestPostSearchAndDeleteFromAnotherDevice(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/localnet"
+	"github.com/murmur-search/murmur/internal/app/localnet"
 )
 
 func memberOfNewNetwork(t *testing.T) (user, api.Peer) {

@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/httpapi"
+	"github.com/murmur-search/murmur/internal/app/httpapi"
 )
 
 // eavesdropper is another program on a port that a crashed peer had.

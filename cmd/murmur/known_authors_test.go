@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/httpapi"
-	"github.com/murmur-search/murmur/internal/knownbug"
-	"github.com/murmur-search/murmur/internal/localnet"
-	"github.com/murmur-search/murmur/internal/text"
+	"github.com/murmur-search/murmur/internal/app/httpapi"
+	"github.com/murmur-search/murmur/internal/app/localnet"
+	"github.com/murmur-search/murmur/internal/data/text"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 )
 
 // It runs alone, since it keeps two cores busy.

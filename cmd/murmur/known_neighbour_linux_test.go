@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/murmur-search/murmur/internal/knownbug"
-	"github.com/murmur-search/murmur/internal/quietio"
+	"github.com/murmur-search/murmur/internal/base/quietio"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 )
 
 // Datagrams that wait for a neighbour's hardware address count against their socket's buffer.

@@ -8,7 +8,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/murmur-search/murmur/internal/cli"
+	"github.com/murmur-search/murmur/internal/app/cli"
 )
 
 func main() {

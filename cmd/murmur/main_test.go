@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/localnet"
+	"github.com/murmur-search/murmur/internal/app/localnet"
 )
 
 // These tests run real processes. The test binary stands in for murmur when this variable is set.

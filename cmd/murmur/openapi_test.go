@@ -14,8 +14,8 @@ import (
 	"github.com/getkin/kin-openapi/routers/legacy"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/httpapi"
-	"github.com/murmur-search/murmur/internal/localnet"
+	"github.com/murmur-search/murmur/internal/app/httpapi"
+	"github.com/murmur-search/murmur/internal/app/localnet"
 )
 
 // Every operation of the description is called on a real network, and each request that should

@@ -15,8 +15,8 @@ import (
 
 	"github.com/murmur-search/murmur"
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/httpapi"
-	"github.com/murmur-search/murmur/internal/localnet"
+	"github.com/murmur-search/murmur/internal/app/httpapi"
+	"github.com/murmur-search/murmur/internal/app/localnet"
 )
 
 // benchPosts hold the word "common". They fill its home shard and several ranges that it hands over.

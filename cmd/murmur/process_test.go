@@ -17,8 +17,8 @@ import (
 	"testing"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/httpapi"
-	"github.com/murmur-search/murmur/internal/localnet"
+	"github.com/murmur-search/murmur/internal/app/httpapi"
+	"github.com/murmur-search/murmur/internal/app/localnet"
 )
 
 func (u user) startNode(flags ...string) *exec.Cmd {

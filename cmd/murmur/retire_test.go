@@ -5,7 +5,7 @@ package main
 import (
 	"testing"
 
-	"github.com/murmur-search/murmur/internal/httpapi"
+	"github.com/murmur-search/murmur/internal/app/httpapi"
 )
 
 func TestAnOperatorRetiresADeadPeer(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/disk/store"
 )
 
 // stoppingPeer returns the user of a folder whose store is held with no API, as by a peer that runs on after its signal.

@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/murmur-search/murmur/internal/httpapi"
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/app/httpapi"
+	"github.com/murmur-search/murmur/internal/net/transport"
 )
 
 func TestAStoreThatIsSpoiledUnderARunningPeerIsReported(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/text"
+	"github.com/murmur-search/murmur/internal/data/text"
 )
 
 func postTexts(t *testing.T, random *rand.Rand) []string {

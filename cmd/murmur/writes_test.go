@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/localnet"
+	"github.com/murmur-search/murmur/internal/app/localnet"
 )
 
 func TestPendingWritesAreListedChangedAndCancelled(t *testing.T) {

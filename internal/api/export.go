@@ -7,7 +7,7 @@ import (
 	"io"
 	"strings"
 
-	"github.com/murmur-search/murmur/internal/text"
+	"github.com/murmur-search/murmur/internal/data/text"
 )
 
 // ExportFormat is the "format" of each line of an export.

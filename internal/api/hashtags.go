@@ -1,6 +1,6 @@
 package api
 
-import "github.com/murmur-search/murmur/internal/text"
+import "github.com/murmur-search/murmur/internal/data/text"
 
 // Span is a part of a post's text, counted in code points. End is the first that is outside it.
 type Span struct {

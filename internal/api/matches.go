@@ -7,7 +7,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/async"
+	"github.com/murmur-search/murmur/internal/base/async"
 )
 
 // Searcher is Peer.Search.

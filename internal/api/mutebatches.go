@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
 // This file is pure. It says what a change of a list writes next, and mutechange.go writes it.

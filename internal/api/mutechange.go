@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
 // MuteListChange is one publishing or withdrawal of the list of Key. A peer lets only an identity's latest write.

@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
 // sharedList is one identity's posts and its note, as the network has them.

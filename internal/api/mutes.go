@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
 // A published list of mutes is all of its publisher's posts that have MuteListLabel and no text.

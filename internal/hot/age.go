@@ -3,7 +3,7 @@ package hot
 import (
 	"time"
 
-	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
 const (

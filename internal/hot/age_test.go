@@ -5,7 +5,7 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/data/shard"
 )
 
 // beforeASuspend is a reading from a day ago by the wall clock, and from just now by the monotonic one. Package time cannot make that.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/base/peerid"
 )
 
 // Meter estimates a crowd's rate from its last few requests, however long they took to come. So one rule serves a

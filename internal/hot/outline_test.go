@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
 )
 
 func TestLiarsCannotNarrowAnOutline(t *testing.T) {

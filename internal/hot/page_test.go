@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/lease"
-	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/vote"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/lease"
+	"github.com/murmur-search/murmur/internal/hot/vote"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 func numberedKey(n int) ed25519.PrivateKey {

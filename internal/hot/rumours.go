@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 const (

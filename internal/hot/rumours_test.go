@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 func TestARumourIsActedOnButNotPassedOn(t *testing.T) {

@@ -10,12 +10,12 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/account"
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/invitation"
-	"github.com/murmur-search/murmur/internal/portmap"
-	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/client/account"
+	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/net/invitation"
+	"github.com/murmur-search/murmur/internal/net/portmap"
+	"github.com/murmur-search/murmur/internal/net/transport"
 )
 
 // Config describes a peer. Only Store and Conn are required, and the peer closes both.

@@ -3,9 +3,9 @@ package node
 import (
 	"cmp"
 
-	"github.com/murmur-search/murmur/internal/account"
-	"github.com/murmur-search/murmur/internal/replica"
-	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/client/account"
+	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/server/replica"
 )
 
 // MarkCopied records that a store is a copy. It cannot know what the original has done since, or is still doing.

@@ -1,6 +1,6 @@
 package node
 
-import "github.com/murmur-search/murmur/internal/ring"
+import "github.com/murmur-search/murmur/internal/base/ring"
 
 // Duty tells a lab whether the peer answers reads at a position, whether it flags those answers, and whether its
 // acknowledgements count there.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/invitation"
-	"github.com/murmur-search/murmur/internal/standing"
+	"github.com/murmur-search/murmur/internal/dht/standing"
+	"github.com/murmur-search/murmur/internal/net/invitation"
 )
 
 // invitationLasts bounds a closed network's, which is left in mailboxes and chats.

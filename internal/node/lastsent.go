@@ -7,9 +7,9 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/murmur-search/murmur/internal/async"
-	"github.com/murmur-search/murmur/internal/metakey"
-	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/disk/metakey"
+	"github.com/murmur-search/murmur/internal/disk/store"
 )
 
 // lastSent is what a peer uploaded just before it stopped. The upload ceiling spans a restart.

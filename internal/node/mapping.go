@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/murmur-search/murmur/internal/async"
-	"github.com/murmur-search/murmur/internal/network"
-	"github.com/murmur-search/murmur/internal/portmap"
+	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/base/network"
+	"github.com/murmur-search/murmur/internal/net/portmap"
 )
 
 // One peer's word changes where this one is seen, so the renewals that follow are rationed.

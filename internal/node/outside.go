@@ -3,8 +3,8 @@ package node
 import (
 	"fmt"
 
-	"github.com/murmur-search/murmur/internal/network"
-	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/base/network"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
 )
 
 // These tell a peer that cannot reach the members' kind of address why, and what would let it in.

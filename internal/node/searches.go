@@ -6,8 +6,8 @@ import (
 	"math"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/search"
+	"github.com/murmur-search/murmur/internal/client/search"
+	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
 // Search returns a page of the posts that match a query, newest first.

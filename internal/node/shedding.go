@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/account"
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/turnstile"
+	"github.com/murmur-search/murmur/internal/client/account"
+	"github.com/murmur-search/murmur/internal/client/turnstile"
 )
 
 // entrance is where the reads of the peer's own callers come in.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/base/network"
 )
 
 func TestAGoodSignatureIsCheckedOnceAndVouchesForNothingElse(t *testing.T) {

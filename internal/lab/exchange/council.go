@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/async"
+	"github.com/murmur-search/murmur/internal/base/async"
 )
 
 // Council is a standing line from every machine to machine 0, for decisions that they take many times a second.

@@ -5,9 +5,9 @@ import (
 	"crypto/ed25519"
 	"net/netip"
 
-	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/base/network"
+	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // Adversary runs a fleet's hostile peers. One value serves them all, so its

@@ -5,9 +5,9 @@ import (
 	"math"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/network"
-	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/base/network"
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/base/ring"
 )
 
 const (

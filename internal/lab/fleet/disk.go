@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/copymark"
+	"github.com/murmur-search/murmur/internal/disk/copymark"
+	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/store"
 )
 
 // SyncDelay is how long a simulated disk takes to sync, as a phone's flash might.

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/network"
+	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
-	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // withFleet runs f on eight peers that have joined, the last quarter of them run by adversary.

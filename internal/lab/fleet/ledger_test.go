@@ -4,12 +4,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
-	"github.com/murmur-search/murmur/internal/opcode"
-	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/net/opcode"
+	"github.com/murmur-search/murmur/internal/net/transport"
 )
 
 func TestCallsMadeForAHostilePeerAreBookedToIt(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/history"
-	"github.com/murmur-search/murmur/internal/opcode"
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/net/opcode"
+	"github.com/murmur-search/murmur/internal/net/transport"
 )
 
 // levels counts the calls for searches that reach the members around a hot tag's home.

@@ -16,9 +16,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/async"
-	"github.com/murmur-search/murmur/internal/httpapi"
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/app/httpapi"
+	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/net/transport"
 )
 
 // ErrCrashed marks the Problem of a peer process that ended without being killed.

@@ -6,8 +6,8 @@ import (
 	"encoding/binary"
 	"sync"
 
-	"github.com/murmur-search/murmur/internal/network"
-	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/base/network"
+	"github.com/murmur-search/murmur/internal/base/peerid"
 )
 
 // resultsAPart makes a memo keep the last one to two million results.

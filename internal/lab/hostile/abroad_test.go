@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
-	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/shard"
 )
 
 func TestCoalitionsOnTwoMachinesConspire(t *testing.T) {

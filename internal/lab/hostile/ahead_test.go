@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/ahead"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
-	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/proto/ahead"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // startOtherReads has a contact say that it has started the read, and start a changed one.

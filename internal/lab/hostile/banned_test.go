@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/jury"
+	"github.com/murmur-search/murmur/internal/dht/jury"
 )
 
 func TestABannedPeerSaysSoUntilItsBanEnds(t *testing.T) {

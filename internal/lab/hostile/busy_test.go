@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/transport"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/net/transport"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 func TestHostileStandbysDoNotStandInForBusyReplicas(t *testing.T) {

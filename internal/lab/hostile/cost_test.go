@@ -6,7 +6,7 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/base/network"
 )
 
 // BenchmarkKeyTry times one try at a key. An identity takes 2^work of them.

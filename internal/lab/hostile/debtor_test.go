@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // needALiar saves a post. Then two of a shard's replicas reach no other voter but a liar for a minute.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/lease"
-	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/dht/lease"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // predateTogether lists a gang as an open set, which has a fellow poll all of it. Each then names the fellow's set,

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 func TestTwoLiarsAndALossDoNotStopWritesForEver(t *testing.T) {

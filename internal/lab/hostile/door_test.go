@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 func TestANewcomerThatIsAlwaysRefusedJoinsInTheEnd(t *testing.T) {

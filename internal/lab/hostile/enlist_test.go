@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/jury"
+	"github.com/murmur-search/murmur/internal/dht/jury"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/net/transport"
 )
 
 // saveBesideTwoStalls publishes a post that needs the first of a shard's replicas.

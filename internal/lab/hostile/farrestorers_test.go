@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // withFarMembers gives a test three members that no table near the word has. Those reach about 30 places each way.

@@ -10,10 +10,10 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
-	"github.com/murmur-search/murmur/internal/quorum"
-	"github.com/murmur-search/murmur/internal/reconcile"
-	"github.com/murmur-search/murmur/internal/transport"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/net/transport"
+	"github.com/murmur-search/murmur/internal/proto/quorum"
+	"github.com/murmur-search/murmur/internal/proto/reconcile"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 const maxUploadBitsPerSecond = 1e6

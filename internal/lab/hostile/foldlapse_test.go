@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/lease"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/dht/lease"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // A lane whose set was lost answers no fold while it is in doubt, and then saves posts again.

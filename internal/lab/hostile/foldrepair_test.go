@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
-	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/shard"
 )
 
 // A replica saves a post and restarts before anyone has polled it, so only a comparison can spread the post.

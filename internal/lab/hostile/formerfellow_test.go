@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/transport"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/net/transport"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // The survivors of a set go on polling the three that they have lost, since they owe them a copy.

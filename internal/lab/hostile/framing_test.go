@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/dht/overlay"
+	"github.com/murmur-search/murmur/internal/dht/standing"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
-	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/standing"
-	"github.com/murmur-search/murmur/internal/transport"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/net/transport"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // A machine may advertise a floating address and send from its own, and a NAT may change ports.

@@ -12,8 +12,8 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/opcode"
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/net/opcode"
+	"github.com/murmur-search/murmur/internal/net/transport"
 )
 
 // The fuzzers start from made-up messages on a network at rest. These are a busy one's own, with one part spoilt.

@@ -5,10 +5,10 @@ import (
 	"crypto/ed25519"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // lieAsReader says of every replica that it hides the post, and votes against any that is tried.

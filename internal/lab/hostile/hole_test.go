@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
-	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/ring"
 )
 
 // Seven voters have just signed new records, and false votes against those reach three replicas first.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/jury"
-	"github.com/murmur-search/murmur/internal/knownbug"
-	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/dht/jury"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 )
 
 func TestKnownBugNineNeighboursBanAnHonestPeer(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
-	"github.com/murmur-search/murmur/internal/ring"
 )
 
 // Lanes would take the posts, but it takes three of the home's replicas to announce them. TestThreeOfItsHomeBeyondACutHideNoneOfAFlaresPosts shows why.

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/knownbug"
-	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	"github.com/murmur-search/murmur/internal/net/transport"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 func TestKnownBugAGatesReplicaWastesItsShareOfTheLoans(t *testing.T) {

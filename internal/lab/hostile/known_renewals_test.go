@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/knownbug"
-	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // The rate counts arrival at the gate, and a renewal is free.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/knownbug"
-	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 )
 
 func TestKnownBugPostsStayUnfoundIfNoHolderHasTheirHandover(t *testing.T) {

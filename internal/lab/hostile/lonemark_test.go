@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/base/ring"
 )
 
 func TestThreeReplicasCannotShowADeletedPostPastAnHonestOne(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/store"
 )
 
 // isPutBack has every shard go back to before a post, which another device may have deleted meanwhile.

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/dht/lease"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
-	"github.com/murmur-search/murmur/internal/lease"
-	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/net/transport"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // predateDebts says that every set which the peer lists has been owed for nearly a day.

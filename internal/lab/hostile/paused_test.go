@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/hot"
-	"github.com/murmur-search/murmur/internal/knownbug"
-	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 func TestARelayThatWasPausedWithItsReaderPassesOffNoStalePage(t *testing.T) {

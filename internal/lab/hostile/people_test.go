@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/data/shard"
 )
 
 func TestACrowdGetsTheNearestNamesFromRelays(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/data/shard"
 )
 
 // As in TestEmptyPagesBringNoDeletedPostBack, but the post lies in a folded range, whose lanes the reader leaves out.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 func (w *world) recallOf(id posting.ID) shard.Entry {

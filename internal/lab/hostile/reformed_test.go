@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/codec"
+	"github.com/murmur-search/murmur/internal/base/codec"
+	"github.com/murmur-search/murmur/internal/dht/standing"
+	"github.com/murmur-search/murmur/internal/disk/metakey"
+	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
-	"github.com/murmur-search/murmur/internal/metakey"
-	"github.com/murmur-search/murmur/internal/standing"
-	"github.com/murmur-search/murmur/internal/store"
 )
 
 // inShrunkenNetwork runs a test among what is left of a large network, and so under its rules, at a small one's cost.

@@ -3,8 +3,8 @@ package hostile
 import (
 	"slices"
 
-	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // placedBehaviours are for peers that a scenario puts in chosen places. The storm does not deal them out.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/dht/lease"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
-	"github.com/murmur-search/murmur/internal/lease"
 )
 
 // The returner cannot catch up, so it owes the set from before its nap, which nobody else lists.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
 )
 
 // A term that grew hotter, or flared again, has several hand-overs of one range. The first is the last that is named.

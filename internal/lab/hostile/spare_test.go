@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 func TestASpareSenderSendsRecordsUntilItIsShortOfUpload(t *testing.T) {

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/vote"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
+	"github.com/murmur-search/murmur/internal/hot/vote"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // unnoticed is a clock's error that its peer does not correct.

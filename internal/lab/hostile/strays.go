@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/async"
-	"github.com/murmur-search/murmur/internal/network"
-	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/base/network"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // A tombstone or a profile does not say where it belongs. These tricks have such records admitted, within the

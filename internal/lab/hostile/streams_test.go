@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
-	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // startShielded starts a network in which the reader's contacts keep it to some relays of the word.

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/murmur-search/murmur/internal/lab/simnet"
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/net/transport"
 )
 
 const recordedPackets = 64

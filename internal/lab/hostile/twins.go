@@ -8,11 +8,11 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/murmur-search/murmur/internal/lease"
-	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/lease"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // twinKeys have their claims in one shard. Finding them took 76 million draws, and they have no proof of work.

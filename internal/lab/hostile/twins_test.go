@@ -7,11 +7,11 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/murmur-search/murmur/internal/jury"
-	"github.com/murmur-search/murmur/internal/lease"
-	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/jury"
+	"github.com/murmur-search/murmur/internal/dht/lease"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // twins are two keys of the writer's whose claims lie in one shard. Finding them took 76 million draws.

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/async"
+	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
-	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // deceivedByTwoQuickContacts reports whether a search lacks both a post and a flag. Its first two contacts name the

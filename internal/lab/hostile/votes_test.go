@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/vote"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
+	"github.com/murmur-search/murmur/internal/hot/vote"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // The liars answer the roots and their fellows at once, each with the votes of all of them and of accomplices nearby.

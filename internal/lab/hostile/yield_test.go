@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/client/search"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/hot"
-	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/search"
-	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/transport"
-	"github.com/murmur-search/murmur/internal/upload"
-	"github.com/murmur-search/murmur/internal/wire"
+	"github.com/murmur-search/murmur/internal/net/transport"
+	"github.com/murmur-search/murmur/internal/net/upload"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 func TestInAStrainedNetworkOneReaderWakesNoTreeOfLongPages(t *testing.T) {

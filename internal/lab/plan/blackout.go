@@ -4,7 +4,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/base/ring"
 )
 
 func (p *Plan) drawBlackout() {

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/base/ring"
 )
 
 func TestCutSchedulesMakeEveryMoveAndEndWhole(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
-	"github.com/murmur-search/murmur/internal/ring"
 )
 
 // Kind is a kind of fault.

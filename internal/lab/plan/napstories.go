@@ -3,8 +3,8 @@ package plan
 import (
 	"math/rand/v2"
 
+	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
-	"github.com/murmur-search/murmur/internal/ring"
 )
 
 // napStories have sleepers wake to evidence that is older than the writes which they have missed.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
-	"github.com/murmur-search/murmur/internal/ring"
 )
 
 // story is the outline of a sequence of cuts. Moves drawn at random seldom line up to

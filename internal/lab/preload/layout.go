@@ -6,11 +6,11 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/data/text"
 	"github.com/murmur-search/murmur/internal/lab/workload"
-	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/text"
 )
 
 // part is one shard at rest. Records are numbered: the past's posts, then the authors' profiles, then their cards.

@@ -3,7 +3,7 @@ package preload
 import (
 	"slices"
 
-	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
 )
 
 // sleeperRosters is how many rosters the sleepers share. Making one signs for every member, so they cannot have one

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/network"
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
-	"github.com/murmur-search/murmur/internal/network"
 )
 
 func TestStandInsKeepWhatTheyCopiedInTheLastHour(t *testing.T) {

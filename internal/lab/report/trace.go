@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/lab/check"
 	"github.com/murmur-search/murmur/internal/lab/history"
-	"github.com/murmur-search/murmur/internal/ring"
 )
 
 const tracedSearches, tracedPublishes, tracedLacking = 30, 15, 15

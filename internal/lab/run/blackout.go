@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/plan"
-	"github.com/murmur-search/murmur/internal/shard"
 )
 
 // surveyRate is how many ranges are drawn in a second, for each peer.

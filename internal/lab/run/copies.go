@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
-	"github.com/murmur-search/murmur/internal/ring"
 )
 
 // searchedPeers is how far along the ring a range's copies are looked for.

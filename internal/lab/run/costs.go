@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
-	"github.com/murmur-search/murmur/internal/ring"
 )
 
 // keptTraces is how many of a machine's slowest searches are sure to keep their calls: more than the trace lists.

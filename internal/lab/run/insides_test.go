@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/lab/history"
-	"github.com/murmur-search/murmur/internal/ring"
 )
 
 func TestACalmRunShowsFiveWritersOfEachRangeAndCallsToTheHotHome(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/check"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/report"
 )
 

@@ -14,7 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/async"
+	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/base/network"
 	"github.com/murmur-search/murmur/internal/lab/exchange"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
@@ -24,7 +25,6 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/lab/workload"
-	"github.com/murmur-search/murmur/internal/network"
 )
 
 // Config describes one machine's part in a run. In the virtual mode, Run must be

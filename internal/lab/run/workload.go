@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/network"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/lab/workload"
-	"github.com/murmur-search/murmur/internal/network"
 )
 
 func newWorkload(c *Config, rules network.Rules) (*workload.Workload, error) {

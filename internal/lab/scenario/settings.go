@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/base/network"
 )
 
 // The values of Settings.Mode.

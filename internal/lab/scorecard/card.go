@@ -9,7 +9,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/murmur-search/murmur/internal/text"
+	"github.com/murmur-search/murmur/internal/data/text"
 )
 
 // Card is the figures of one build.

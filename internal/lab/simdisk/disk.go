@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/disk/store"
 )
 
 // Disk is a simulated disk in memory, for running many peers in one process. It holds no channel

@@ -7,7 +7,7 @@ import (
 
 	"github.com/google/btree"
 
-	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/disk/store"
 )
 
 // image is the contents of a simulated disk. Once published it never changes, so readers need no lock.

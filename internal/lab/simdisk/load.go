@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/disk/store"
 )
 
 // loadBatchBytes bounds the memory that one transaction of a bulk load takes.

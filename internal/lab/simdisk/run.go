@@ -7,7 +7,7 @@ import (
 	"iter"
 	"sort"
 
-	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/disk/store"
 )
 
 // Run is an immutable sorted list of entries that any number of simulated disks can share.

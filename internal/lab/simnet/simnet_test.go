@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/quietio"
+	"github.com/murmur-search/murmur/internal/base/quietio"
 )
 
 const ms = time.Millisecond

@@ -7,7 +7,7 @@ import (
 	"net/netip"
 	"sync"
 
-	"github.com/murmur-search/murmur/internal/quietio"
+	"github.com/murmur-search/murmur/internal/base/quietio"
 )
 
 // socketBuffer is large so that a lab that runs late loses no packets by it.

@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/network"
+	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/lab/history"
-	"github.com/murmur-search/murmur/internal/network"
-	"github.com/murmur-search/murmur/internal/posting"
 )
 
 // Past computes the posts and profiles that a history.Past stands for. Any post, and the list of any

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/base/network"
 	"github.com/murmur-search/murmur/internal/node"
 )
 

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
 // FindAll pages through a search, which must never be partial, and returns the ids.

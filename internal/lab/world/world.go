@@ -1,4 +1,4 @@
-// Package world runs small networks of real peers in virtual time, for the tests under internal/node/tests.
+// Package world runs small networks of real peers in virtual time, for the tests under internal/tests.
 package world
 
 import (
@@ -15,8 +15,8 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // World is a small network of real peers in virtual time.

@@ -1,0 +1,55 @@
+package archive
+
+import (
+	"encoding/base64"
+	"errors"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/text"
+)
+
+// A Native is the rest of a post that Murmur has exported. Published exactly as it was, by the same identity, such
+// a post has the same id in any network. So it cannot double, and replies to it still find it.
+type Native struct {
+	Labels  []string
+	Payload []byte
+}
+
+var nativeFields = []string{"format", "id", "author", "time", "text", "labels", "payload", "signed", "signature"}
+
+func isNative(cells []cell) bool {
+	return plainName(norm.NFKC.String(cellNamed(cells, "format").value)) == api.ExportFormat
+}
+
+func (r *reader) fromNative(cells []cell) draft {
+	body, labels := cellNamed(cells, "text"), cellNamed(cells, "labels").unpacked()
+	payload, err := base64.StdEncoding.DecodeString(cellNamed(cells, "payload").value)
+	switch {
+	case err != nil || len(payload) > posting.MaxPayload:
+		return unreadable("a payload is up to %d bytes, in base64", posting.MaxPayload)
+	case body.nested || !labels.nested && labels.value != "":
+		return unreadable(`"text" is a string, and "labels" a list`)
+	}
+	d := draft{text: body.value, time: cellNamed(cells, "time").value, native: &Native{labels.values(), payload}}
+	return r.screen(d, without(cells, nativeFields...))
+}
+
+// checkNative is check without the tidying, which would make another post.
+// A peer has taken its time once, and judges it again by the network's clock.
+func (r *reader) checkNative(d draft) Record {
+	at, err := readTime(d.time, r.Zone, r.Order)
+	if err == nil && at.Unix() < 0 {
+		err = errTooEarly(d.time)
+	}
+	if !utf8.ValidString(d.text) {
+		err = errNotUTF8
+	}
+	if err = errors.Join(err, text.CheckLabelled(d.text, d.native.Labels)); err != nil {
+		return Record{LeftOut: Unreadable, Problem: err}
+	}
+	return Record{Text: d.text, Time: at.UTC(), Zone: at.Location(), Native: d.native}
+}

@@ -1,0 +1,189 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/app/archive"
+	"github.com/murmur-search/murmur/internal/app/httpapi"
+	"github.com/murmur-search/murmur/internal/base/async"
+)
+
+const (
+	// importWorkers posts are under way at most, since each waits a few round trips.
+	importWorkers = 32
+	// importRetry is the pause before a post that is not yet saved is offered again.
+	importRetry = time.Second
+	// importPatience is how long the peer itself may be gone, which covers a restart. An outage is waited out.
+	importPatience = time.Minute
+)
+
+// publisher is the part of a peer that an import needs.
+type publisher interface {
+	Publish(ctx context.Context, draft api.Draft) (api.Receipt, error)
+}
+
+// importTarget adds what it takes to replace a post's earlier version.
+type importTarget interface {
+	publisher
+	Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error)
+	Post(ctx context.Context, id string) (api.Answer[api.Post], error)
+	Pending(ctx context.Context) ([]api.PendingWrite, error)
+	Delete(ctx context.Context, id, as string) (api.State, error)
+}
+
+// An importer publishes posts until each is saved. It may offer one any number of times,
+// because the same draft always makes the same post.
+type importer struct {
+	peer      importTarget
+	key, name string
+	listings  *lru.Cache[int64, func() ([]api.Post, error)]
+	// waiting are the author's posts that were pending at the start, by their minute.
+	waiting   map[int64][]api.Post
+	otherRows rowsByMinute
+
+	mu    sync.Mutex
+	state importState
+	// heldBack are the rows that were not published because of a delete at their time.
+	heldBack map[archive.Fingerprint]heldRow
+}
+
+type heldRow struct {
+	second int64
+	place  string
+}
+
+func newImporter(peer importTarget, key, name string) *importer {
+	im := &importer{peer: peer, key: key, name: name, heldBack: map[archive.Fingerprint]heldRow{}}
+	im.listings, _ = lru.New[int64, func() ([]api.Post, error)](importWorkers) // fails only for a size below 1
+	return im
+}
+
+// importState is how far an import has got.
+type importState struct {
+	// saved and deleted count posts, in whatever order they finished.
+	saved, deleted int
+	// leftOut are those of which the network has, or may have, another version.
+	leftOut []leftOutPost
+	// replaced counts the earlier versions that were deleted.
+	replaced int
+	// waiting says why a post was last held back, and until when.
+	waiting      string
+	waitingUntil time.Time
+}
+
+type leftOutPost struct {
+	reason       archive.Reason
+	place, rival string
+}
+
+func (im *importer) snapshot() importState {
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	return im.state
+}
+
+func (im *importer) update(change func(*importState)) {
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	change(&im.state)
+}
+
+// run offers every post of the file. Those that an earlier run saved cost only a look. Those that a delete holds
+// back are offered again, along with the other rows that it may be of.
+func (im *importer) run(ctx context.Context, found *survey) error {
+	err := im.publishEach(ctx, found, func(archive.Record) bool { return true })
+	if err != nil || len(im.heldBack) == 0 {
+		return err
+	}
+	heldBack, seconds := maps.Clone(im.heldBack), map[int64]bool{}
+	for _, row := range heldBack {
+		seconds[row.second] = true
+	}
+	if im.otherRows, err = found.rowsNear(ctx, seconds); err != nil {
+		return err
+	}
+	return im.publishEach(ctx, found, func(post archive.Record) bool {
+		row := post.Fingerprint()
+		if _, held := heldBack[row]; !held || len(im.otherRows.othersAt(post)) == 0 {
+			return false
+		}
+		im.update(func(s *importState) {
+			s.deleted--
+			delete(im.heldBack, row)
+		})
+		return true
+	})
+}
+
+func (im *importer) publishEach(ctx context.Context, found *survey, wanted func(archive.Record) bool) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(importWorkers)
+	turns := newTurns()
+	err := found.eachPost(ctx, func(post archive.Record) error {
+		if wanted(post) {
+			workers.Go(func() error { return im.publish(ctx, turns, found, post) })
+		}
+		return nil
+	})
+	return cmp.Or(workers.Wait(), err) // the reading only sees the cancellation that a failure causes
+}
+
+// publish returns once the post is saved. If pending were enough, an import would fill the outbox.
+func (im *importer) publish(ctx context.Context, turns *turns, found *survey, post archive.Record) (err error) {
+	answered := time.Now()
+	var receipt api.Receipt
+	var p plan
+	for planned := false; ; {
+		if !planned {
+			p, err = im.planFor(ctx, found, post)
+			planned = err == nil
+		}
+		if planned && !p.draft.Time.IsZero() {
+			receipt, err = im.offer(ctx, turns, p, receipt.State == api.Pending)
+		}
+		pause, reason := importRetry, "waiting for replicas"
+		switch limited, _ := errors.AsType[*api.RateLimitError](err); {
+		case limited != nil:
+			pause, reason = pause+limited.RetryAfter, "waiting out the rate" // writes that are pending go first
+		case errors.Is(err, httpapi.ErrUnreachable) && time.Since(answered) < importPatience:
+			reason = "waiting for the peer"
+		case errors.Is(err, api.ErrUnavailable) && !errors.Is(err, httpapi.ErrUnreachable):
+			reason = "waiting for the network; see 'murmur status'"
+		case err != nil:
+			return fmt.Errorf("%s: %w", post.Place(), err)
+		case p.leftOut != "":
+			im.update(func(s *importState) { s.leftOut = append(s.leftOut, leftOutPost{p.leftOut, post.Place(), p.rival}) })
+			return nil
+		case receipt.Held != "":
+			reason = "held; see 'murmur pending'"
+		case receipt.State == api.Saved:
+			im.update(func(s *importState) { s.saved++ })
+			return nil
+		case receipt.State == api.Deleted:
+			im.update(func(s *importState) {
+				if s.deleted++; p.draft.UnlessDeleted {
+					im.heldBack[post.Fingerprint()] = heldRow{post.Time.Unix(), post.Place()}
+				}
+			})
+			return nil
+		}
+		again := time.Now().Add(pause)
+		if !errors.Is(err, httpapi.ErrUnreachable) {
+			answered = again
+		}
+		im.update(func(s *importState) { s.waiting, s.waitingUntil = reason, again })
+		if !async.Sleep(ctx, pause) {
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,167 @@
+package cli
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/app/archive"
+	"github.com/murmur-search/murmur/internal/data/source"
+)
+
+// An export is rendered when it is made, so one post can read differently in two, and its time can have more digits.
+// A delete is final, so an import deletes only what is marked as an older version of the very same post.
+
+// The reasons to leave out a post that depend on what the network has.
+const (
+	otherVersion archive.Reason = "already there in another version"
+	maybeThere   archive.Reason = "perhaps already there"
+	alreadyThere archive.Reason = "already there"
+)
+
+// A plan is what an import does with one post of its file.
+type plan struct {
+	// draft is offered, if there is one. The file's own version may be left out for the sake of the post rival.
+	draft   api.Draft
+	leftOut archive.Reason
+	rival   string
+	// older are the posts to delete once the draft is found on the network.
+	older []string
+	// replaces says that only those stand for the post so far. If the member deletes them, the draft must not go out.
+	replaces bool
+}
+
+// isTimed reports whether a post's time sets it apart. A date alone is shared by posts that have nothing to do with each other.
+// It decides the post's mark and so its id, on which the other rows must have no bearing.
+func isTimed(post archive.Record) bool { return post.Dating == archive.Timed }
+
+// minutesOf lists the minutes in which the network may have a post already.
+func minutesOf(post archive.Record) (minutes []time.Time) {
+	if isTimed(post) || !post.Edited.IsZero() || len(post.Former) > 0 {
+		minutes = append(minutes, post.Time.Truncate(time.Minute))
+	}
+	for _, former := range post.Former {
+		if minute := former.Time.Truncate(time.Minute); !slices.ContainsFunc(minutes, minute.Equal) {
+			minutes = append(minutes, minute)
+		}
+	}
+	return minutes
+}
+
+// minuteOf is the key under which the copies of a post meet. A spreadsheet drops the seconds.
+func minuteOf(at time.Time) int64 { return at.Truncate(time.Minute).Unix() }
+
+// mayShareASecond reports whether two times are in one second, or were before one of them lost its seconds.
+func mayShareASecond(a, b time.Time) bool {
+	return api.SameMoment(a.Truncate(time.Second), b.Truncate(time.Second), time.Minute)
+}
+
+// plan decides about a post, given those that the author has of its minutes.
+func (s *survey) plan(post archive.Record, there []api.Post) plan {
+	if post.Native != nil {
+		return s.planNative(post, there)
+	}
+	// What an earlier release made of this record can be what another record of the file now is.
+	post.Former = slices.DeleteFunc(slices.Clone(post.Former), func(v archive.Version) bool { return s.holds(v.Text, v.Time) })
+	p := plan{draft: api.Draft{Text: post.Text, Time: post.Time}}
+	mark, marked := source.MarkOf(sourceOf(post), post.Edited), sourceOf(post) != "" && isTimed(post)
+	if marked {
+		p.draft.Payload = mark.Payload()
+	}
+	edited := !post.Edited.IsZero() || post.Service != "" && isTimed(post)
+
+	var same, older, unknown []api.Post
+	for _, other := range there {
+		its, hasMark := source.Parse(other.Payload)
+		switch related := marked && hasMark && its.ID == mark.ID; {
+		case other.Time.Unix() != post.Time.Unix() && s.holds(other.Text, other.Time):
+			// It is another post of this file, even if it has the same text.
+		case isCopy(other, post) && (!related || its.Edited >= mark.Edited):
+			same = append(same, other)
+		case !mayShareASecond(other.Time, post.Time):
+			// It only shares the minute, or the time that an earlier release read.
+		case !isCopy(other, post) && s.holds(other.Text, other.Time):
+			// It is another post of this file.
+		case related && post.Service != "":
+			unknown = append(unknown, other)
+		case related && its.Edited >= mark.Edited:
+			return plan{draft: offerOf(other), leftOut: otherVersion, rival: other.ID}
+		case related:
+			older = append(older, other)
+		case post.Service != "" && s.isNewest:
+			// It may be another service's, and so is never replaced.
+		case len(other.Payload) == 0 || hasMark && !marked:
+			unknown = append(unknown, other)
+		}
+	}
+
+	ofItsSecond := slices.IndexFunc(unknown, func(other api.Post) bool { return other.Time.Unix() == post.Time.Unix() })
+	switch {
+	case len(same) > 0 && !mayBeImported(same[0], post):
+		return plan{leftOut: otherVersion, rival: same[0].ID}
+	case len(same) > 0:
+		p.draft = offerOf(same[0])
+	case len(older) > 0:
+	case edited && isTimed(post) && s.isNewest && len(unknown) == 1 && ofItsSecond == 0:
+		older = unknown
+	case len(unknown) > 0 && (edited || marked && s.hasSeconds):
+		return plan{leftOut: maybeThere, rival: unknown[0].ID}
+	case ofItsSecond >= 0 && isTimed(post) && s.hasSeconds && !s.isNewest:
+		return plan{leftOut: maybeThere, rival: unknown[ofItsSecond].ID}
+	default:
+		p.draft.UnlessDeleted = s.heedsItsTime(post)
+		for _, v := range unmarkedVersions(post) {
+			isDraft := !marked && v.Text == post.Text && v.Time.Equal(post.Time)
+			if !isDraft && (!p.draft.UnlessDeleted || !v.Time.Equal(post.Time)) {
+				p.draft.UnlessDeletedAs = append(p.draft.UnlessDeletedAs, api.Version{Text: v.Text, Time: v.Time})
+			}
+		}
+	}
+	p.replaces = len(same) == 0 && len(older) > 0
+	for _, version := range older {
+		p.older = append(p.older, version.ID)
+	}
+	p.draft.Replaces = p.older
+	return p
+}
+
+// sourceOf returns what a post's mark names, or "" if it gets none.
+func sourceOf(post archive.Record) string { return cmp.Or(post.SourceID, post.Service) }
+
+// planNative keeps a post that is there already out of the import, or taking that back would delete the original.
+func (s *survey) planNative(post archive.Record, there []api.Post) plan {
+	for _, other := range there {
+		native := &archive.Native{Labels: other.Labels, Payload: other.Payload}
+		if (archive.Record{Text: other.Text, Time: other.Time, Native: native}).Fingerprint() == post.Fingerprint() {
+			return plan{leftOut: alreadyThere, rival: other.ID}
+		}
+	}
+	return plan{draft: api.Draft{
+		Text: post.Text, Time: post.Time, Labels: post.Native.Labels, Payload: post.Native.Payload,
+		UnlessDeleted: s.heedsItsTime(post),
+	}}
+}
+
+// offerOf is a draft that publishes nothing, and makes a post a part of this import.
+func offerOf(post api.Post) api.Draft {
+	return api.Draft{Text: post.Text, Time: post.Time, Labels: post.Labels, Payload: post.Payload}
+}
+
+// unmarkedVersions are a record's text and time, as this release and earlier ones read them.
+func unmarkedVersions(post archive.Record) []archive.Version {
+	return append([]archive.Version{{Text: post.Text, Time: post.Time}}, post.Former...)
+}
+
+func isCopy(other api.Post, post archive.Record) bool {
+	return slices.ContainsFunc(unmarkedVersions(post), func(v archive.Version) bool {
+		return other.Text == v.Text && api.SameMoment(other.Time, v.Time, time.Minute)
+	})
+}
+
+// mayBeImported tells a copy that an import made from one that the member posted here too, which no import may take back.
+func mayBeImported(same api.Post, post archive.Record) bool {
+	_, hasMark := source.Parse(same.Payload)
+	hasItsTime := func(v archive.Version) bool { return same.Time.Equal(v.Time.Truncate(time.Microsecond)) }
+	return hasMark || len(same.Payload) == 0 && slices.ContainsFunc(unmarkedVersions(post), hasItsTime)
+}

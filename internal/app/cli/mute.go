@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/data/text"
+)
+
+// muter is an identity that a command about mutes acts as.
+type muter struct {
+	*session
+	me api.Peer
+	as string
+}
+
+func asMuter(cmd *cobra.Command, run func(ctx context.Context, m muter, args []string) error) *cobra.Command {
+	as := asFlag(cmd)
+	return withAuthor(cmd, func(ctx context.Context, s *session, me api.Peer, args []string) error {
+		if len(args) > 0 && args[0] == "" {
+			return api.Errorf(api.ErrInvalid, "KEY is empty")
+		}
+		return run(ctx, muter{s, me, *as}, args)
+	})
+}
+
+func muteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "mute [KEY]",
+		Short: "Hide a key's posts and profile from an identity, or list the muted keys",
+		Long: `Hide a key's posts and profile in an identity's searches on this peer. Nobody else learns of it.
+Without KEY, list the muted keys. 'murmur people' and 'murmur search --json' show whole keys.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	return asMuter(cmd, func(ctx context.Context, m muter, args []string) error {
+		if len(args) > 0 {
+			return m.setMuted(ctx, args[0], true)
+		}
+		return m.list(ctx)
+	})
+}
+
+func unmuteCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "unmute KEY", Short: "Show a muted key again", Args: cobra.ExactArgs(1)}
+	return asMuter(cmd, func(ctx context.Context, m muter, args []string) error { return m.setMuted(ctx, args[0], false) })
+}
+
+func muteListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "mute-list", Short: "Publish whom you have muted, or follow another's list", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	publishing := func(use, short string, public bool) *cobra.Command {
+		return asMuter(&cobra.Command{Use: use, Short: short, Args: cobra.NoArgs},
+			func(ctx context.Context, m muter, _ []string) error { return m.publish(ctx, public) })
+	}
+	following := func(use, short string, follow bool) *cobra.Command {
+		return asMuter(&cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)},
+			func(ctx context.Context, m muter, args []string) error { return m.follow(ctx, args[0], follow) })
+	}
+	cmd.AddCommand(
+		publishing("publish", "Put the keys that you have muted by now on your public list", true),
+		publishing("withdraw", "Delete your public list, and keep your mutes", false),
+		following("follow KEY", "Hide those on KEY's list, now and as it changes", true),
+		following("unfollow KEY", "Stop following KEY's list", false))
+	return cmd
+}
+
+func (m muter) list(ctx context.Context) error {
+	mutes, err := m.me.Mutes(ctx, m.as)
+	if err != nil {
+		return err
+	}
+	return m.show(mutes, func() {
+		for _, key := range mutes.Keys {
+			fmt.Fprintln(m.out, text.Printable(key))
+		}
+		for _, list := range mutes.Follows {
+			fmt.Fprintf(m.notes, "The list of %s hides %s.\n", text.Printable(list.Key), count(len(list.Keys), "key"))
+		}
+		if len(mutes.Keys)+len(mutes.Follows) == 0 {
+			fmt.Fprintln(m.notes, "No key is muted.")
+		}
+	})
+}
+
+func (m muter) setMuted(ctx context.Context, key string, muted bool) error {
+	if err := m.me.SetMutedAs(ctx, m.as, key, muted); err != nil {
+		return adviseOnKey(err)
+	}
+	return m.show(map[string]any{"key": key, "muted": muted}, func() {
+		verb := "unmuted"
+		if muted {
+			verb = "muted"
+		}
+		fmt.Fprintln(m.out, verb, byline(key, ""))
+	})
+}
+
+func (m muter) follow(ctx context.Context, key string, follow bool) error {
+	list, err := m.me.FollowMutes(ctx, m.as, key, follow)
+	if err != nil {
+		return adviseOnKey(err)
+	}
+	return m.show(list, func() {
+		if follow {
+			fmt.Fprintf(m.out, "following %s, which hides %s\n", byline(key, ""), count(len(list.Keys), "key"))
+		} else {
+			fmt.Fprintln(m.out, "not following", byline(key, ""))
+		}
+	})
+}
+
+func (m muter) publish(ctx context.Context, public bool) error {
+	change, err := m.me.BeginMuteListChange(ctx, m.as, public)
+	if err != nil {
+		return err
+	}
+	receipt, err := m.me.MakeMuteListChange(ctx, change)
+	for limited := new(api.RateLimitError); errors.As(err, &limited); {
+		fmt.Fprintf(m.notes, "Waiting %s for this identity's rate.\n", limited.RetryAfter.Round(time.Second))
+		if !async.Sleep(ctx, limited.RetryAfter) {
+			return ctx.Err()
+		}
+		receipt, err = m.me.MakeMuteListChange(ctx, change)
+	}
+	if err != nil {
+		return err
+	}
+	return m.show(receipt, func() {
+		fmt.Fprintf(m.out, "%s: your public list has %s\n",
+			text.Printable(string(receipt.State)), count(receipt.Listed, "key"))
+		if others := receipt.Listed - len(change.Muted); others > 0 {
+			fmt.Fprintf(m.notes, "It keeps %s not muted on this peer. To take one off, unmute it and publish again.\n",
+				count(others, "key"))
+		}
+		if public {
+			fmt.Fprintf(m.notes, "Others follow it with 'murmur mute-list follow %s'.\n", text.Printable(receipt.Key))
+		}
+	})
+}
+
+// adviseOnKey is for those who give the name or the fingerprint that they see beside a post.
+func adviseOnKey(err error) error {
+	if errors.Is(err, api.ErrInvalid) {
+		return fmt.Errorf("%w\n'murmur people NAME' and 'murmur search --json' show whole keys", err)
+	}
+	return err
+}

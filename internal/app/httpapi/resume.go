@@ -1,0 +1,153 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/data/posting"
+)
+
+// reopenAfter is the pause before a peer that has gone away is asked for its stream again.
+const reopenAfter = time.Second
+
+// resumed is a peer's Watch. If that peer is another process, which goes away, it waits for it and follows on, as an ErrUnavailable promises.
+func resumed(ctx context.Context, peer api.Peer, request api.Request) iter.Seq2[api.Event, error] {
+	return func(yield func(api.Event, error) bool) {
+		s := splice{given: map[string]givenPost{}}
+		for away := true; away; {
+			away = false
+			if s.stream++; s.opened {
+				request.Resume = new(s.since)
+				s.noteFirst()
+			}
+			for event, err := range peer.Watch(ctx, request) {
+				if away = errors.Is(err, ErrUnreachable); away && s.broken {
+					break
+				}
+				if s.broken = s.broken || away; err != nil && !yield(event, err) {
+					return
+				}
+				events := []api.Event{event}
+				if event.Kind == api.EventCurrent && s.broken {
+					// It is not current until it knows what became of its posts, so it starts over if it cannot tell.
+					deletes, sure := deletesAmong(ctx, peer, s.missing(event.Since))
+					if events, away = deletes, !sure; sure {
+						events = append(events, event)
+					}
+				}
+				for _, event := range events {
+					if event, news := s.pass(event); news && !yield(event, nil) {
+						return
+					}
+				}
+				if away {
+					break
+				}
+			}
+			if away {
+				if !async.Sleep(ctx, reopenAfter) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// deletesAmong fetches posts, since one that a search lacks may only be muted. sure says that it could tell for all.
+func deletesAmong(ctx context.Context, peer api.Peer, ids []string) (deletes []api.Event, sure bool) {
+	sure = true
+	for _, id := range ids {
+		switch answer, err := peer.Post(ctx, id); {
+		case len(answer.Results) > 0:
+		case err != nil || answer.Partial:
+			sure = false
+		default:
+			deletes = append(deletes, api.Event{Kind: api.EventDeleted, ID: id})
+		}
+	}
+	return deletes, sure
+}
+
+type givenPost struct {
+	at time.Time
+	// stream is the last that gave it.
+	stream  int
+	deleted bool
+}
+
+// splice makes one stream of several in a row.
+type splice struct {
+	// given are the posts that were given, of those after since.
+	given map[string]givenPost
+	since time.Time
+	// first is the oldest post that was given of the date since. A resumed stream goes back to that date's start, and so beyond it.
+	first posting.ID
+	// stream numbers the present one.
+	stream int
+	// opened says that a stream has been current, and broken that none has been since the last one ended.
+	opened, broken bool
+}
+
+func (s *splice) noteFirst() {
+	var tied []posting.ID
+	for encoded, post := range s.given {
+		if id, err := posting.ParseID(encoded); err == nil && post.at.Equal(s.since) {
+			tied = append(tied, id)
+		}
+	}
+	if len(tied) > 0 {
+		s.first = slices.MinFunc(tied, posting.ID.Compare)
+	}
+}
+
+func (s *splice) isBeforeFirst(encoded string) bool {
+	id, err := posting.ParseID(encoded)
+	return err == nil && id.Compare(s.first) < 0
+}
+
+// missing lists the posts from since on that an earlier stream gave, and the present one has not.
+func (s *splice) missing(since time.Time) (ids []string) {
+	for id, post := range s.given {
+		if post.stream != s.stream && !post.deleted && !post.at.Before(since) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// pass returns what to say for an event, unless it is no news.
+func (s *splice) pass(event api.Event) (_ api.Event, news bool) {
+	switch event.Kind {
+	case api.EventPost:
+		if event.Post.Time.Before(s.since) || s.isBeforeFirst(event.Post.ID) {
+			return event, false
+		}
+		post, given := s.given[event.Post.ID]
+		post.at, post.stream = event.Post.Time, s.stream
+		if s.given[event.Post.ID] = post; given {
+			return event, false
+		}
+	case api.EventDeleted:
+		if post, given := s.given[event.ID]; given {
+			post.deleted = true
+			s.given[event.ID] = post
+		} else if s.isBeforeFirst(event.ID) {
+			return event, false
+		}
+	case api.EventCurrent:
+		if event.Since.Before(s.since) {
+			event.Since = s.since
+		}
+		s.since, s.opened, s.broken = event.Since, true, false
+		maps.DeleteFunc(s.given, func(_ string, post givenPost) bool { return post.at.Before(s.since) })
+	case "":
+		return event, false
+	}
+	return event, true
+}

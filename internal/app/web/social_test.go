@@ -1,0 +1,88 @@
+package web_test
+
+import (
+	"testing"
+
+	"github.com/chromedp/chromedp/kb"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/app/httpapi"
+)
+
+func TestASocialAppOnRealPeers(t *testing.T) {
+	findBrowser(t)
+	network := startNetwork(t)
+	at := func(t *testing.T, peer int) *tab {
+		return open(t, serve(t, httpapi.Config{Peer: network.Peers[peer].Client()}).PageURL())
+	}
+
+	t.Run("a thread and a busy hashtag", func(t *testing.T) {
+		publish(t, network.Peers[4], "Is the #causeway open?")
+		bob := at(t, 5)
+		bob.fill("#query", "#causeway")
+		bob.click("#results .answer")
+		bob.sees("#compose-title", "Reply")
+		bob.fill("#draft", "The #causeway is under water")
+		bob.picture("reply")
+		bob.click("#publish")
+		bob.sees("#activity .badge", "saved")
+		bob.click("#open-compose")
+		bob.sees("#compose-title", "New post")
+
+		ana := at(t, 4)
+		ana.sees("#trends a", "#causeway")
+		ana.picture("trending")
+		ana.fill("#query", "to:me")
+		ana.click("#results .answer")
+		ana.fill("#draft", "Thank you")
+		ana.click("#publish")
+		ana.sees("#activity .badge", "saved")
+		ana.click("#results .root")
+		ana.sees("#results li:first-child", "Thank you")
+		ana.counts("#results li", 2)
+		ana.picture("thread")
+		ana.click("#results li:last-child .reply")
+		ana.sees("#results .text", "Is the #causeway open?")
+		ana.click("#results .replies")
+		ana.sees("#results .text", "under water")
+		ana.counts("#results li", 1)
+		ana.fill("#query", "causeways")
+		ana.sees("#suggestions a", "causeway")
+		ana.picture("suggestions")
+	})
+
+	t.Run("a list of mutes", func(t *testing.T) {
+		publish(t, network.Peers[1], "cheap sandbags")
+		publish(t, network.Peers[2], "I am the warden")
+		warden := at(t, 2)
+		warden.fill("#query", "cheap sandbags")
+		warden.click("#results .mute")
+		warden.click("#open-profile")
+		warden.click("#publish-mutes")
+		warden.click("#confirm")
+		warden.sees("#activity .detail", "It has 1 key.")
+
+		identities, err := network.Peers[2].Client().Identities(t.Context())
+		if _, failed := network.Peers[3].Client().CreateIdentity(t.Context(), "guest", ""); err != nil || failed != nil {
+			t.Fatal(err, failed)
+		}
+		follower := at(t, 3)
+		for _, identity := range identities {
+			if identity.Name == api.DefaultIdentity {
+				follower.fill("#query", "from:"+identity.Key)
+			}
+		}
+		follower.click("#results .follow")
+		follower.sees("#activity .detail", "it hides 1 key")
+		follower.picture("mute-list")
+		follower.fill("#query", "cheap sandbags")
+		follower.sees("#summary", "unless it is by someone whom you have muted")
+		follower.click("#open-profile")
+		follower.sees("#followed-mutes", "hides 1 key")
+		follower.picture("followed")
+		follower.choose("#identity", "guest")
+		follower.counts("#followed-mutes li", 0)
+		follower.press(kb.Escape)
+		follower.sees("#results .text", "cheap sandbags")
+	})
+}

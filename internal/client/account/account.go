@@ -1,0 +1,101 @@
+// Package account is what a peer keeps and does for its own members: their identities, the permits of their apps,
+// their mutes, and their posts, profiles, imports and purges until the publisher has them.
+package account
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/base/network"
+	"github.com/murmur-search/murmur/internal/client/publish"
+	"github.com/murmur-search/murmur/internal/client/search"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/dht/clock"
+	"github.com/murmur-search/murmur/internal/disk/store"
+)
+
+// Config is what an account needs before the peer can search.
+type Config struct {
+	Store store.Store
+	Rules network.Rules
+	Clock *clock.Clock
+	// Rand makes new identities.
+	Rand io.Reader
+	// PeerSeed is the seed of the peer's own key, from which its delegates derive.
+	PeerSeed []byte
+}
+
+// Account serves the requests of a peer's members, other than searches.
+type Account struct {
+	store     store.Store
+	rules     network.Rules
+	clock     *clock.Clock
+	reader    *search.Reader
+	publisher *publish.Publisher
+
+	keyring     *keyring
+	delegates   delegates
+	submitters  submitters
+	purges      purges
+	muted       mutedKeys
+	listReads   listReads
+	listChanges listChanges
+	// lastVersion keeps apart the profiles that are signed here at the same moment.
+	lastVersion atomic.Uint64
+
+	// chores read followed lists and bring old data up to date, until ctx ends.
+	chores async.Group
+	ctx    context.Context
+}
+
+// Open loads an account. It does nothing until Resume.
+func Open(cfg Config) (*Account, error) {
+	keyring, err := loadKeyring(cfg.Store, cfg.Rules, cfg.Rand)
+	if err != nil {
+		return nil, err
+	}
+	a := &Account{
+		store: cfg.Store, rules: cfg.Rules, clock: cfg.Clock, keyring: keyring, submitters: newSubmitters(),
+		delegates:   delegates{store: cfg.Store, network: cfg.Rules.ID(), seed: cfg.PeerSeed},
+		listReads:   listReads{began: map[posting.Key]time.Time{}},
+		listChanges: listChanges{latest: map[posting.Key]*api.MuteListChange{}},
+	}
+	a.ctx = a.chores.Open()
+	if err := publish.ResumeTime(a.store, a.clock); err != nil {
+		return nil, err
+	}
+	return a, a.loadMutes()
+}
+
+// Resume takes up the pending purges and writes. It completes writing with what only the account knows, and returns the
+// publisher, which the caller closes after the account.
+func (a *Account) Resume(reader *search.Reader, writing publish.Config) (*publish.Publisher, error) {
+	a.reader = reader
+	if err := a.loadPurges(); err != nil {
+		return nil, err
+	}
+	writing.Signer, writing.Authors, writing.Shared = a.claimant, a.authors, a.mayBeElsewhere
+	writing.Barred, writing.FindProfile, writing.Find = a.purges.barred, a.findProfile, reader.Find
+	started := make(chan struct{}) // the publisher resumes its writes before it is returned
+	writing.SettleCopy = func(ctx context.Context, pending *posting.Record) error {
+		<-started
+		return a.settleCopy(ctx, pending)
+	}
+	a.publisher = publish.Start(writing)
+	close(started)
+	a.resumePurges()
+	return a.publisher, nil
+}
+
+// Close ends the account's own work, and waits for it.
+func (a *Account) Close() {
+	if a.purges.close(); a.publisher != nil {
+		// Without it, the time of the last write stands.
+		_ = a.store.Update(func(w store.Writer) error { return publish.NoteTime(w, a.clock) })
+	}
+	a.chores.Close()
+}

@@ -1,0 +1,219 @@
+package account
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/network"
+	"github.com/murmur-search/murmur/internal/client/publish"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/disk/metakey"
+	"github.com/murmur-search/murmur/internal/disk/store"
+)
+
+// claimant returns what claims an author's slots here: the author's own secret, or a delegate.
+func (a *Account) claimant(author posting.Key) (posting.Signer, bool) {
+	if signer, ok := a.keyring.byKey(author); ok {
+		return signer, true
+	}
+	return a.delegates.of(author)
+}
+
+// authors returns the keys of the local identities, and of the apps that have written here.
+func (a *Account) authors() (keys []posting.Key) {
+	for _, identity := range a.keyring.list() {
+		if key, err := posting.ParseKey(identity.Key); err == nil {
+			keys = append(keys, key)
+		}
+	}
+	_ = a.store.View(func(tx store.Reader) error { // a failed store takes no writes
+		for _, key := range keysUnder(tx, store.Meta, []byte(metakey.PermitPrefix)) {
+			keys = append(keys, posting.Key(key[len(metakey.PermitPrefix):]))
+		}
+		return nil
+	})
+	return keys
+}
+
+// mayBeElsewhere reports whether other devices may write as an author too.
+func (a *Account) mayBeElsewhere(author posting.Key) bool {
+	_, here := a.keyring.byKey(author)
+	return !here || a.keyring.isShared(author)
+}
+
+// Prepare returns the bytes that an app must sign to make a write with its own key. It changes nothing.
+func (a *Account) Prepare(ctx context.Context, write api.Write) (prepared api.Prepared, err error) {
+	key, err := parseKey(write.Key)
+	if err != nil {
+		return prepared, err
+	}
+	delegate, permitted := a.delegates.of(key)
+	if !permitted {
+		if delegate.For.Nonce, err = network.FindNonce(ctx, key[:], a.rules.Work); err != nil {
+			return prepared, err
+		}
+	}
+	var known versions
+	if write.Profile != nil {
+		if known, err = a.knownProfiles(ctx, key); err != nil {
+			return prepared, Explained(err)
+		}
+		if publish.KeptBy(*write.Profile) != 0 {
+			prepared.Base = new(known.newest().Version)
+		}
+	}
+	record, err := a.compose(ctx, a.delegates.composer(delegate.For), write, known)
+	if err != nil {
+		return prepared, Explained(err)
+	}
+	prepared.Messages = [][]byte{record.Signed(delegate.Network)}
+	if week := posting.WeekAt(a.clock.Now()); !permitted || delegate.PermitWeek() != week {
+		prepared.Messages = append(prepared.Messages, a.delegates.forWeek(key, week).PermitBytes())
+	}
+	if write.Post != nil {
+		prepared.RequestID = write.Post.RequestID
+		_, _, err = a.publisher.Requested(record, publish.Origin{RequestID: prepared.RequestID, Dated: !write.Post.Time.IsZero()})
+	}
+	return prepared, Explained(err)
+}
+
+var errTimeUnheard = api.Errorf(api.ErrUnavailable, "the peer has not heard the network's time yet; try again")
+
+func (a *Account) compose(ctx context.Context, author posting.Signer, write api.Write, known versions) (*posting.Record, error) {
+	unnamed := func(as string) bool { return as == "" || as == api.DefaultIdentity }
+	switch post, remove, profile := write.Post != nil, write.Delete != "", write.Profile != nil; {
+	case write.Purge != nil && (post || remove || profile):
+	case write.Purge != nil && (write.Purge.Import != "" || !write.Purge.All || write.Purge.Leave || !unnamed(write.Purge.As)):
+		return nil, api.Errorf(api.ErrInvalid, "with a key of your own, only all of its posts can be deleted at once")
+	case (write.Purge != nil || profile) && !a.clock.Confirmed(): // neither could be dated anew
+		return nil, errTimeUnheard
+	case write.Purge != nil:
+		return a.composeCutoff(ctx, author, *write.Purge)
+	case post && (write.Post.Import != "" || len(write.Post.Replaces) > 0 || heedsDeletes(*write.Post)):
+		return nil, api.Errorf(api.ErrInvalid, "only the posts of a local identity can belong to an import")
+	case post && !remove && !profile && unnamed(write.Post.As):
+		return a.publisher.Compose(author, *write.Post)
+	case remove && !post && !profile:
+		id, err := parseID(write.Delete)
+		if err != nil {
+			return nil, err
+		} else if write.Delete == a.listChanges.of(author.Key()).Note {
+			return author.Tombstone(id)
+		}
+		return a.publisher.Tombstone(ctx, author, id)
+	case profile && !post && !remove && unnamed(write.Profile.As):
+		return a.composeProfile(author, *write.Profile, known)
+	}
+	return nil, api.Errorf(api.ErrInvalid, "a write with a key of its own is one post, delete, purge or profile, and names no local identity")
+}
+
+func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome, error) {
+	record, err := a.Verify(signed)
+	if err == nil {
+		a.submitters.add(record.Author, 1)
+		defer a.submitters.add(record.Author, -1)
+		err = a.keepPermit(record, signed)
+	}
+	if err = cmp.Or(ctx.Err(), err); err != nil {
+		return api.Outcome{}, err
+	}
+	var outcome api.Outcome
+	switch {
+	case record.Kind == posting.Post:
+		var receipt api.Receipt
+		withdrawn := int64(posting.OrderAt(a.listChanges.of(record.Author).Withdrawn))
+		receipt, err = a.post(ctx, record, publish.Origin{RequestID: signed.RequestID, Relists: withdrawn})
+		outcome = api.Outcome{State: receipt.State, Post: &receipt}
+	case record.Kind == posting.Tombstone && record.ID.IsCutoff():
+		outcome, err = a.submitCutoff(ctx, record)
+	case record.Kind == posting.Tombstone:
+		outcome.State, err = a.publisher.Delete(ctx, record)
+	default:
+		var receipt api.ProfileReceipt
+		receipt, err = a.submitProfile(ctx, record, signed.Base)
+		outcome = api.Outcome{State: receipt.State, Profile: &receipt}
+	}
+	if err != nil {
+		return api.Outcome{}, err
+	}
+	return outcome, nil
+}
+
+var errPurgeUnheard = api.Errorf(api.ErrUnavailable,
+	"too few replicas answer to begin deleting the key's posts; try again")
+
+func (a *Account) composeCutoff(ctx context.Context, app posting.Signer, request api.Purge) (*posting.Record, error) {
+	seen := a.surveyFor(ctx, app.Key(), purgePatience/2)
+	if seen == nil {
+		return nil, cmp.Or(ctx.Err(), errPurgeUnheard)
+	}
+	return app.Tombstone(purgeOrder{Author: app.Key(), Spares: limitOf(request)}.reached(*seen).Cutoff)
+}
+
+// submitCutoff begins an app's purge. The rest needs the app, so there is no use in keeping it pending.
+func (a *Account) submitCutoff(ctx context.Context, cutoff *posting.Record) (api.Outcome, error) {
+	within, cancel := context.WithTimeout(ctx, purgePatience+a.reader.LinkGrace())
+	defer cancel()
+	if a.publisher.SaveCutoff(within, cutoff) != nil {
+		return api.Outcome{}, cmp.Or(ctx.Err(), errPurgeUnheard)
+	}
+	// A number is at least the time of its survey, so a repeat gives the same until.
+	until := cmp.Or(cutoff.ID.Order(), min(cutoff.ID.Number(), posting.OrderAt(a.publisher.Stamp())))
+	return api.Outcome{State: api.Saved, Until: posting.FirstAt(until).Time()}, nil
+}
+
+// Verify returns the record of a signed write.
+func (a *Account) Verify(signed api.Prepared) (*posting.Record, error) {
+	if count := len(signed.Messages); count < 1 || count > 2 || len(signed.Signatures) != count {
+		return nil, api.Errorf(api.ErrInvalid, "send the messages as they were prepared, with one signature for each")
+	}
+	record, err := posting.Assemble(a.rules.ID(), signed.Messages[0], signed.Signatures[0])
+	if err == nil && (record.Kind == posting.Claim || record.Kind == posting.Card) {
+		err = posting.ErrMalformed
+	}
+	if err == nil {
+		err = a.publisher.Verifier.Verify(record)
+	}
+	if errors.Is(err, posting.ErrFuture) && !a.clock.Confirmed() { // it may be this peer's clock that is behind
+		return nil, errTimeUnheard
+	}
+	if err != nil {
+		return nil, api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	return record, nil
+}
+
+// HasTaken reports whether a signed write, or its request, is known to be pending or made.
+func (a *Account) HasTaken(record *posting.Record, requestID string) bool {
+	if a.publisher.HasTaken(record, requestID) {
+		return true
+	}
+	noted, _ := store.Get(a.store, store.Meta, editKey(record)) // a failed store takes no writes
+	return noted != nil
+}
+
+// HasRequest reports whether a request id has made a post of this one's author.
+func (a *Account) HasRequest(post *posting.Record, requestID string) bool {
+	_, repeats, _ := a.publisher.Requested(post, publish.Origin{RequestID: requestID}) // the write reports a conflict
+	return repeats
+}
+
+// keepPermit keeps the one that comes with a key's first write of a week.
+func (a *Account) keepPermit(record *posting.Record, signed api.Prepared) error {
+	held, permitted := a.delegates.of(record.Author)
+	if permitted && held.PermitWeek() == posting.WeekAt(a.clock.Now()) {
+		return nil
+	}
+	last := len(signed.Messages) - 1
+	offered, ok := a.delegates.offered(record.Author, signed.Messages[last], signed.Signatures[last])
+	switch {
+	case !permitted && !ok:
+		return api.Errorf(api.ErrInvalid,
+			"the key's permit for this peer is missing or badly signed; prepare the write here, and sign every message")
+	case !permitted, ok && offered.PermitWeek() == posting.WeekAt(a.clock.Now()):
+		return a.delegates.permit(record, offered)
+	}
+	return nil
+}

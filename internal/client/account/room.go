@@ -1,0 +1,104 @@
+package account
+
+import (
+	"cmp"
+
+	"github.com/murmur-search/murmur/internal/client/publish"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/disk/metakey"
+	"github.com/murmur-search/murmur/internal/disk/store"
+)
+
+// submitters counts each key's signed writes that have begun, and may not be in the outbox yet.
+// The one map in the channel is taken out while it is used.
+type submitters chan map[posting.Key]int
+
+func newSubmitters() submitters {
+	s := make(submitters, 1)
+	s <- map[posting.Key]int{}
+	return s
+}
+
+func (s submitters) add(key posting.Key, change int) {
+	counts := <-s
+	if counts[key] += change; counts[key] == 0 {
+		delete(counts, key)
+	}
+	s <- counts
+}
+
+// RequestIDs counts those that have made posts here.
+func (a *Account) RequestIDs() int {
+	return store.Peek(a.store, func(tx store.Reader) (count int) {
+		for range store.Under(tx, store.Meta, []byte(metakey.RequestPrefix)) {
+			count++
+		}
+		return count
+	})
+}
+
+// MakeRoom is for a gateway, whose store strangers fill. It erases the older half of the receipts, and each key that
+// then has nothing here, which is thus as new as on another gateway.
+// Pending writes, request ids and the profiles seen stay, since right answers rest on them.
+func (a *Account) MakeRoom() error {
+	_, err := unlessStalled(a, func() (any, error) {
+		submitting := <-a.submitters
+		defer func() { a.submitters <- submitting }()
+		busy := a.publisher.AuthorsUnderWay() // before the update, since a job may yet enter the outbox
+		for key := range submitting {
+			busy[key] = true
+		}
+		return nil, store.UpdateFromReserve(a.store, func(w store.Writer) error {
+			publish.AddAuthorsWithWork(w, busy)
+			return cmp.Or(forgetEdits(w), forgetOldReceipts(w), forgetIdleApps(w, busy))
+		})
+	})
+	return err
+}
+
+func forgetOldReceipts(w store.Writer) error {
+	ids := keysUnder(w, store.Receipts, nil) // an id begins with its date
+	return deleteAll(w, store.Receipts, ids[:(len(ids)+1)/2])
+}
+
+func forgetIdleApps(w store.Writer, busy map[posting.Key]bool) error {
+	hasReceipt := map[posting.AuthorTag]bool{}
+	for id := range store.Under(w, store.Receipts, nil) {
+		hasReceipt[posting.ID(id).Author()] = true
+	}
+	var notes [][]byte
+	for _, permit := range keysUnder(w, store.Meta, []byte(metakey.PermitPrefix)) {
+		app := posting.Key(permit[len(metakey.PermitPrefix):])
+		if busy[app] || hasReceipt[posting.CutoffID(app, 0, 0).Author()] {
+			continue
+		}
+		notes = append(notes, permit)
+		for _, prefix := range publish.PrefixesOf(app) {
+			notes = append(notes, keysUnder(w, store.Meta, prefix)...)
+		}
+	}
+	return deleteAll(w, store.Meta, notes)
+}
+
+// forgetEdits erases the notes of the profiles that were submitted, once they take more room than the receipts.
+func forgetEdits(w store.Writer) error {
+	edits := []byte(metakey.EditPrefix)
+	if bytesUnder(w, store.Meta, edits) <= bytesUnder(w, store.Receipts, nil) {
+		return nil
+	}
+	return deleteAll(w, store.Meta, keysUnder(w, store.Meta, edits))
+}
+
+func bytesUnder(tx store.Reader, table store.Table, prefix []byte) (size int) {
+	for key, value := range store.Under(tx, table, prefix) {
+		size += len(key) + len(value)
+	}
+	return size
+}
+
+func deleteAll(w store.Writer, table store.Table, keys [][]byte) (err error) {
+	for _, key := range keys {
+		err = cmp.Or(err, w.Delete(table, key))
+	}
+	return err
+}

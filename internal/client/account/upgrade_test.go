@@ -1,0 +1,33 @@
+package account
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/dht/clock"
+	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
+)
+
+func TestAnOldOrderWithoutADateSparesThePostsMadeAfterTheUpgrade(t *testing.T) {
+	undated := purgeOrder{Stage: running, Until: endless, Doubt: &clock.Moment{Floor: int64(minute(10))}}
+	// The fourth release has upgraded this one, and left its Own endless.
+	held := purgeOrder{Restored: true, Accepted: int64(minute(20)), Until: minute(10), Own: endless, Spares: endless}
+	for _, old := range []purgeOrder{undated, held} {
+		disk, post := simdisk.NewDisk().Open(), posting.CutoffID(old.Author, minute(15), 0)
+		err := disk.Update(func(w store.Writer) error {
+			if err := errors.Join(old.put(w), w.Put(store.Receipts, post[:], nil), MarkCopied(w)); err != nil {
+				return err
+			}
+			orders, err := ordersIn(w)
+			if got := describe(orders[0].resumed().confirmed()); got != "own xx... others x????" {
+				t.Errorf("once confirmed it takes %s", got)
+			}
+			return err
+		})
+		if err := errors.Join(err, disk.Close()); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package account
+
+import (
+	"context"
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/client/publish"
+	"github.com/murmur-search/murmur/internal/data/posting"
+)
+
+func (a *Account) publishDraft(ctx context.Context, draft api.Draft, relists int64) (api.Receipt, error) {
+	author, release, err := a.keyring.holdOrMake(ctx, draft.As)
+	if err != nil {
+		return api.Receipt{}, err
+	}
+	defer release()
+	post, err := a.publisher.Compose(author, draft)
+	if err != nil {
+		return api.Receipt{}, err
+	}
+	origin := publish.Origin{
+		New: draft.Time.IsZero(), Dated: !draft.Time.IsZero(), RequestID: draft.RequestID, Imported: draft.Import != "",
+		Relists: relists,
+	}
+	if held, err := a.isHeldBack(ctx, author, post, draft, origin); held {
+		return bareReceipt(post.ID, api.Deleted), nil
+	} else if err != nil {
+		return api.Receipt{}, err
+	}
+	if err := a.noteImport(draft, post); err != nil {
+		return api.Receipt{}, err
+	}
+	return a.post(ctx, post, origin)
+}
+
+func (a *Account) deletePost(ctx context.Context, encodedID, as string) (api.State, error) {
+	id, err := parseID(encodedID)
+	if err != nil {
+		return "", err
+	}
+	author, release, err := a.keyring.holdOrMake(ctx, as)
+	if err != nil {
+		return "", err
+	}
+	defer release()
+	tombstone, err := a.publisher.Tombstone(ctx, author, id)
+	if err != nil {
+		return "", err
+	}
+	return a.publisher.Delete(ctx, tombstone)
+}
+
+// NoteShown lets members delete any post of theirs that they can find.
+func (a *Account) NoteShown(post *posting.Record) {
+	if _, own := a.keyring.byKey(post.Author); own {
+		a.publisher.Found(post)
+	}
+}
+
+// Pending lists the writes that are not yet saved, oldest first.
+func (a *Account) Pending(context.Context) ([]api.PendingWrite, error) {
+	names := map[string]string{}
+	for _, identity := range slices.Backward(a.keyring.list()) {
+		names[identity.Key] = identity.Name
+	}
+	writes, err := a.publisher.Pending()
+	writes = a.withPurges(writes)
+	for i := range writes {
+		writes[i].As = names[writes[i].Key]
+	}
+	return writes, Explained(err)
+}
+
+func (a *Account) cancel(ctx context.Context, id string) (api.State, error) {
+	if found, err := a.cancelPurge(id); err != nil {
+		return "", err
+	} else if found {
+		return api.Cancelled, nil
+	}
+	return a.cancelWrite(ctx, id)
+}
+
+func (a *Account) confirm(ctx context.Context, id string) (api.State, error) {
+	if p := a.purges.get(id); p != nil {
+		return a.confirmPurge(ctx, p)
+	}
+	return a.publisher.Confirm(ctx, id)
+}

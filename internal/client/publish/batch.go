@@ -1,0 +1,98 @@
+package publish
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/murmur-search/murmur/internal/data/posting"
+)
+
+// batch writes a record to some shards, and keeps at each for as long as the admission lasts.
+// A delivery has a goroutine only while its round runs, since a peer may have a hundred thousand waiting.
+type batch struct {
+	job    *job
+	record *posting.Record
+	ticket *ticket
+	// usable ends once the admission is of no use. The tries that are under way go on, and the others stop waiting.
+	usable context.Context
+	void   context.CancelFunc
+	open   sync.WaitGroup
+}
+
+// deliverAll returns nil once the record is saved on all of the shards. A post's first is its author's, and the others
+// wait for that. A purge on another device then finds whatever shows, even if this one is lost.
+func (j *job) deliverAll(deliveries []*delivery, record *posting.Record, t *ticket) error {
+	b := &batch{job: j, record: record, ticket: t}
+	b.usable, b.void = context.WithCancel(j.needed())
+	defer b.void()
+	thrifty, handicap := j.isThrifty(deliveries, record), j.handicap(len(deliveries), record)
+	for i, d := range deliveries {
+		d.thrifty, d.handicap = thrifty, handicap
+		if len(deliveries) > fewTerms {
+			d.class = bulk
+		}
+		if record.Kind == posting.Post && i == 0 {
+			d.thrifty = j.isThrifty(deliveries[:1], record)
+		}
+		d.seeds = d.thrifty && record.Kind == posting.Post && d.handicap > patience
+	}
+	if record.Kind == posting.Post {
+		b.begin(deliveries[0], deliveries[1:])
+	} else {
+		b.beginEach(deliveries)
+	}
+	b.open.Wait()
+	if slices.ContainsFunc(deliveries, func(d *delivery) bool { return !d.saved }) {
+		return errAgain
+	}
+	return nil
+}
+
+func (b *batch) beginEach(deliveries []*delivery) {
+	for _, d := range deliveries {
+		b.begin(d, nil)
+	}
+}
+
+// begin puts a delivery's next try in line, or its followers' once it is saved.
+func (b *batch) begin(d *delivery, followers []*delivery) {
+	if !d.saved && recordFor(d.term.Shard, b.record) != b.record { // another post may have saved the card meanwhile
+		d.saved = b.job.knownOf(b.record.Author).Carded != 0
+	}
+	if d.saved {
+		b.beginEach(followers)
+		return
+	}
+	if b.usable.Err() != nil {
+		return
+	}
+	b.open.Add(1)
+	pause := d.nextPause()
+	if pause == 0 {
+		b.enqueue(d, followers)
+		return
+	}
+	resting, cancel := context.WithTimeout(b.usable, pause)
+	context.AfterFunc(resting, func() {
+		cancel()
+		b.enqueue(d, followers)
+	})
+}
+
+func (b *batch) enqueue(d *delivery, followers []*delivery) {
+	waiting, called := context.WithCancel(b.usable)
+	t := b.job.turnOf(d, b.record)
+	t.call = called
+	b.job.queue.add(t)
+	context.AfterFunc(waiting, func() {
+		defer b.open.Done()
+		if b.job.queue.remove(t) {
+			return
+		}
+		if !b.job.try(b.usable, d, t, b.record, b.ticket) {
+			b.void()
+		}
+		b.begin(d, followers)
+	})
+}

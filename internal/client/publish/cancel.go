@@ -1,0 +1,188 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/disk/store"
+)
+
+var errBuiltOn = api.Errorf(api.ErrConflict, "too late to cancel: a later version of the profile may have this one's changes")
+
+// Cancel takes a write out of the outbox. A post that may have been sent is deleted instead, which may stay pending.
+func (p *Publisher) Cancel(ctx context.Context, id string) (api.State, error) {
+	done, err := p.takeCancelTurn(ctx, id)
+	if err != nil {
+		return "", err
+	}
+	defer done()
+	j, err := p.pendingJob(id)
+	if err != nil {
+		return "", err
+	}
+	var state api.State
+	switch {
+	case j.ByCancel:
+		state, err = j.await(ctx)
+	case j.record.Kind == posting.Post:
+		state, err = j.cancelPost(ctx)
+	case j.mayBeMade():
+		err = errMayBeMade
+	case j.record.Kind == posting.Profile:
+		err = j.cancelProfile(ctx)
+	default:
+		state, err = j.cancelDelete()
+	}
+	if err == nil && state != api.Pending && state != api.Recalled {
+		state = api.Cancelled
+	}
+	return state, err
+}
+
+var errMayBeMade = api.Errorf(api.ErrUnavailable,
+	"this write may have been made before the folder was restored; try again once the network can tell")
+
+// mayBeMade reports whether the original of a copied folder may have sent the write.
+func (j *job) mayBeMade() bool { return j.caution.Load().Copied && !j.unmade.Load() }
+
+func (p *Publisher) takeCancelTurn(ctx context.Context, id string) (done func(), err error) {
+	return p.TakeTurn(ctx, "cancel "+id)
+}
+
+// pendingJob returns the job that a pending id names. A post comes before a delete of the same id.
+func (p *Publisher) pendingJob(id string) (*job, error) {
+	if first, err := posting.ParseID(strings.TrimSuffix(id, api.RestoredSuffix)); err == nil && p.Current(first) != first {
+		id = p.Current(first).String()
+	}
+	var key []byte
+	missing := ErrNotPending
+	err := p.ownTasks(nil, func(k []byte, t task, record *posting.Record) bool {
+		switch pendingID(k, t, record) {
+		case id:
+			key = k
+			return record.Kind == posting.Tombstone
+		case id + api.RestoredSuffix:
+			missing = api.Errorf(api.ErrConflict, "its delete has been cancelled, and the post is pending again as %s", id+api.RestoredSuffix)
+		}
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if j := p.jobAt(key); j != nil {
+		return j, nil
+	}
+	return nil, missing
+}
+
+// leaveOutbox is withdraw, and waits for the job's end.
+func (j *job) leaveOutbox(leave func(store.Writer, task) error) error {
+	err := j.withdraw(errCancelled, leave)
+	if err == nil {
+		<-j.done
+	}
+	return err
+}
+
+func leaveNothing(store.Writer, task) error { return nil }
+
+// CancelUnsent cancels a post if it is pending and has not been sent.
+func (p *Publisher) CancelUnsent(id posting.ID) error {
+	j, err := p.pendingJob(id.String())
+	if err == nil && j.record.Kind == posting.Post {
+		err = j.withdrawPost()
+	}
+	if errors.Is(err, api.ErrConflict) || errors.Is(err, api.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+func (j *job) withdrawPost() error {
+	err := j.leaveOutbox(func(w store.Writer, _ task) error { return cancelledReceipt(j.record).put(w, j.record.ID) })
+	if err == nil {
+		j.Found(j.record) // a delete that follows can then be listed with its text
+		j.watchRecalls()
+	}
+	return err
+}
+
+func (j *job) cancelPost(ctx context.Context) (api.State, error) {
+	err := errMayBeMade
+	if !j.mayBeMade() {
+		err = j.withdrawPost()
+	}
+	signer, ok := j.secretOf(j.record.Author)
+	if !errors.Is(err, errSent) && !errors.Is(err, errMayBeMade) || !ok {
+		return "", err
+	}
+	tombstone, err := signer.Tombstone(j.record.ID)
+	if err != nil {
+		return "", err
+	}
+	return j.delete(ctx, tombstone, Origin{byCancel: true, unbounded: true})
+}
+
+func (j *job) cancelProfile(ctx context.Context) error {
+	done, err := j.TakeTurn(ctx, j.record.Author.String()) // as an update does
+	if err != nil {
+		return err
+	}
+	defer done()
+	sent, err := j.takeSendingTurn(ctx, j.record.Author)
+	if err != nil {
+		return err
+	}
+	defer sent()
+	if !j.isHeld() && j.isBuiltOn(j.record) {
+		return errBuiltOn
+	}
+	var wentOut bool
+	err = j.leaveOutbox(func(_ store.Writer, t task) error {
+		wentOut = slices.ContainsFunc(t.Former, func(raw []byte) bool { return slices.Equal(raw, t.Record) })
+		return nil
+	})
+	if err == nil && wentOut {
+		return errWentOut
+	}
+	return err
+}
+
+var errWentOut = api.Errorf(api.ErrConflict,
+	"the change is no longer pending, but it had gone out before it was held, so another device may take it in")
+
+// cancelDelete puts the post back in the outbox, if the delete took its place there.
+func (j *job) cancelDelete() (api.State, error) {
+	state := api.Cancelled
+	err := j.leaveOutbox(func(w store.Writer, t task) error {
+		if t.Recalled {
+			state = api.Recalled
+		}
+		if !t.Unfinished {
+			return nil
+		}
+		sent := t.Admitted || t.Admission != nil
+		post := task{
+			Record: t.Former[0], Slot: t.Slot, Admitted: sent, Sent: sent, Admission: t.Admission,
+			Accepted: t.PostAccepted, Doubt: t.PostDoubt, Caution: t.PostCaution, Restored: true,
+			Dated: t.Dated, Replaces: t.Replaces,
+		}
+		if post.Accepted == 0 { // an earlier release did not keep it
+			post.Accepted, post.Doubt = t.Accepted, t.Doubt
+		}
+		return post.put(w, taskKey(j.record.ID, posting.SumOf(post.Record)))
+	})
+	if err != nil {
+		return "", err
+	}
+	if receipt, _ := j.kept(j.record.ID); receipt.State == api.Deleted {
+		return "", api.Errorf(api.ErrConflict, "the repeat is no longer pending, but the post had been deleted before")
+	}
+	return state, nil
+}

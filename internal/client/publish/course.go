@@ -1,0 +1,234 @@
+package publish
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// This file is pure. A course says what a write does next, and steps.go does it.
+//
+//	resting ─▶ preparing ─▶ admitting ─▶ the steps of its plan ─▶ finishing ─▶ ended
+//	   ▲           │            │                  │                  │
+//	   └───────────┴────────────┴── any failure ───┴──────────────────┘
+
+// step is a part of a write's work. Each is safe to repeat.
+type step string
+
+const (
+	// resting waits out the pause after a failure, and then for the member if the write is held.
+	resting step = "rest"
+	// preparing asks whether the write may go and is still needed, and signs an edit anew.
+	preparing step = "prepare"
+	admitting step = "admit"
+	// committing puts on disk that the record may be out, and so can no longer be withdrawn.
+	committing step = "commit"
+	// noting puts on disk the earlier versions that have been met.
+	noting step = "note"
+	// toAuthor, toTerms, toAll and toRecalls write to those of the record's shards.
+	toAuthor  step = "author"
+	toTerms   step = "terms"
+	toAll     step = "all"
+	toRecalls step = "recalls"
+	// restoring puts a half-published post on its author's shard, where it earns its tombstone.
+	restoring    step = "restore"
+	awaitingPost step = "await post"
+	// heeding takes in a cutoff, which may hold the write.
+	heeding step = "heed"
+	// refusing drops a write, unless its caller has been told that it is pending.
+	refusing  step = "refuse"
+	finishing step = "finish"
+	ended     step = "end"
+)
+
+const (
+	firstPause = 50 * time.Millisecond
+	maxPause   = 4 * time.Second
+	// dutyLasts bounds a duty that the author's replicas no longer recognise.
+	dutyLasts = 10 * time.Minute
+)
+
+var (
+	errNoSuchPost = api.Errorf(api.ErrNotFound, "the author has no post with this id")
+	// errInDoubt is errNoSuchPost from replicas that may lack posts, which is no ground for a refusal.
+	errInDoubt = errors.New("the author's shard lacks the record, and may lack others")
+	// errAgain is any failure that a later attempt may get past.
+	errAgain = errors.New("not yet")
+	// errNeedless ends a write whose work another has done.
+	errNeedless = errors.New("nothing is left to write")
+)
+
+// lacked reports whether an error says that the author's shard has no version of a record.
+func lacked(err error) bool { return errors.Is(err, errNoSuchPost) || errors.Is(err, errInDoubt) }
+
+// longer returns the pause before the try after next.
+func longer(pause time.Duration) time.Duration { return min(max(2*pause, firstPause), maxPause) }
+
+// report is what came of a step.
+type report struct {
+	err       error
+	admission *wire.Admission
+	// recalled says that the author's shard has a tombstone among its recalls, and has not met its post.
+	recalled bool
+	// met are the records that the author's replicas have shown, and cutoff one that holds a post back.
+	met    []*posting.Record
+	cutoff *posting.Record
+	// metAll says that one of those replicas lacks no saved version.
+	metAll bool
+}
+
+// course is where a write stands. Only its task is kept on disk.
+type course struct {
+	task
+	// subject is task.Record, parsed.
+	subject *posting.Record
+	// ahead are the steps that follow unless one fails, and pause is that of the next rest.
+	ahead []step
+	pause time.Duration
+	// retrying says that an attempt has failed, so that nothing is begun ahead of an admission.
+	retrying bool
+	// postUnknown says that the author's replicas lack the post of a pending delete.
+	postUnknown bool
+	// shownPost is a tombstone's post if the network has it. One that never left this peer must not go out now.
+	shownPost []byte
+	// unknownSince is when they first had no version of a duty's record.
+	unknownSince time.Time
+}
+
+func newCourse(t task, record *posting.Record) course {
+	c := course{task: t, subject: record, pause: t.Pause}
+	if t.isDuty() && record.Kind == posting.Tombstone && len(t.Former) > 0 {
+		c.shownPost = t.Former[0]
+	}
+	return c
+}
+
+// next takes in what came of a step, and returns the one after it.
+func (c *course) next(done step, r report, now time.Time) step {
+	known, subject := len(c.Former), c.subject
+	c.meet(r.met)
+	switch {
+	case errors.Is(r.err, errNeedless):
+		c.ahead = []step{finishing}
+	case c.subject != subject:
+		c.retry()
+	case r.cutoff != nil:
+		c.retry(heeding)
+	case r.err != nil:
+		c.fail(r.err, now)
+	case done == resting && c.subject.Kind == posting.Card: // each key has only one, so it needs no admission
+		c.ahead = []step{toAll, finishing}
+	case done == resting:
+		c.ahead = []step{preparing, admitting}
+	case done == admitting:
+		c.plan(r)
+	case done == toAll && c.subject.Kind == posting.Profile && !c.isDuty() && !r.metAll:
+		c.retry() // a version from beyond a cut would still show under its name
+	case done == toRecalls && !c.subject.ID.IsCutoff():
+		c.awaitPost()
+	case done == finishing:
+		return ended
+	}
+	if c.subject == subject && len(c.Former) > known && c.ahead[0] != committing {
+		return noting
+	}
+	following := c.ahead[0]
+	c.ahead = c.ahead[1:]
+	return following
+}
+
+// plan follows an admission.
+func (c *course) plan(r report) {
+	lacksPost := c.subject.Kind == posting.Tombstone && (r.recalled || r.admission.Slot.Number != wire.FreeSlot)
+	switch {
+	case c.isDuty():
+		c.ahead = []step{toAll, finishing}
+	case c.subject.ID.IsCutoff():
+		c.ahead = []step{toRecalls, finishing}
+	case c.subject.Kind == posting.Post:
+		c.ahead = []step{committing, toAll, finishing}
+	case !lacksPost:
+		// The author's replicas name the versions whose shards it must reach, and see it through if we do not.
+		c.ahead = []step{committing, toAuthor, toAll, finishing}
+	case c.knowsTerms():
+		c.ahead = []step{committing, toTerms, toAuthor, toAll, finishing}
+	case !r.recalled:
+		// A delete whose post never comes must be possible to give up, so a recall does not commit it.
+		c.ahead = []step{toRecalls}
+	default:
+		c.awaitPost()
+	}
+}
+
+func (c *course) awaitPost() {
+	c.postUnknown = false // the recall earns the next admission
+	c.retry(awaitingPost)
+}
+
+func (c *course) fail(err error, now time.Time) {
+	_, limited := errors.AsType[*api.RateLimitError](err)
+	unknown := errors.Is(err, errNoSuchPost)
+	if unknown && c.unknownSince.IsZero() {
+		c.unknownSince = now
+	}
+	switch {
+	case c.isDuty() && unknown && now.Sub(c.unknownSince) >= dutyLasts:
+		c.ahead = []step{finishing}
+	case lacked(err) && c.subject.Kind == posting.Tombstone && !c.isDuty() && c.Admitted && len(c.Former) > 0:
+		c.retry(restoring)
+		return
+	case limited || unknown && !c.knowsTerms():
+		c.retry(refusing)
+	default:
+		c.retry()
+	}
+	// A shard in doubt may lack a saved post, and a recall would make its delete final.
+	c.postUnknown = c.postUnknown || unknown || lacked(err) && c.knowsTerms()
+}
+
+// retry ends an attempt with some steps.
+func (c *course) retry(first ...step) {
+	c.ahead, c.pause, c.retrying = append(first, resting), longer(c.pause), true
+}
+
+// meet takes in the other versions of the record. A later one takes over, and earlier ones must be displaced.
+func (c *course) meet(others []*posting.Record) {
+	for _, other := range others {
+		known := func(raw []byte) bool { return posting.SumOf(raw) == other.Sum }
+		if other.Kind == posting.Post && rivals(c.subject, other) {
+			c.shownPost = other.Raw
+		}
+		switch {
+		case !rivals(c.subject, other):
+		case other.Supersedes(c.subject):
+			c.moveOn(other)
+			return
+		case slices.ContainsFunc(c.Former, known):
+		case other.Kind == posting.Post || !other.SameNames(c.subject):
+			c.Former = append(c.Former, other.Raw)
+		}
+	}
+}
+
+// rivals reports whether two records are versions of one profile, or a post and its tombstone.
+func rivals(a, b *posting.Record) bool {
+	deletes := func(a, b *posting.Record) bool { return a.Kind == posting.Tombstone && b.Kind == posting.Post }
+	profiles := a.Kind == posting.Profile && b.Kind == posting.Profile
+	return a.ID == b.ID && a.Author == b.Author && (profiles || deletes(a, b) || deletes(b, a))
+}
+
+// moveOn carries on with a later version, since what may have been written of ours must be displaced too.
+func (c *course) moveOn(later *posting.Record) {
+	if c.Sent || c.isDuty() || later.Kind != posting.Profile {
+		c.Former = append(c.Former, c.Record)
+	}
+	if later.Kind == posting.Profile {
+		c.Keeps, c.Doubt, c.Rank = 0, nil, 0
+	}
+	c.Unfinished = c.Unfinished || c.subject.Kind == posting.Post
+	c.Record, c.subject = later.Raw, later
+}

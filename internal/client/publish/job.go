@@ -1,0 +1,98 @@
+package publish
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/client/recheck"
+	"github.com/murmur-search/murmur/internal/data/posting"
+)
+
+// job carries out one task. One goroutine runs it.
+type job struct {
+	*Publisher
+	course
+	fate
+	standing
+	// caution changes under the lock of fate. flagged says that the last ruling found the author's shard in doubt.
+	caution        atomic.Pointer[caution]
+	cautionChanged async.Signal
+	flagged        atomic.Bool
+	// unmade says that a sure look has not found a held write on the network.
+	unmade atomic.Bool
+
+	key []byte
+	// record is the one that was submitted. The course moves on if that is superseded.
+	record *posting.Record
+	// first is the task as the job began, which other jobs may read.
+	first task
+
+	ctx  context.Context
+	stop context.CancelFunc
+	// lingering are the rounds that go on offering a saved record to the other replicas.
+	lingering sync.WaitGroup
+
+	// done is closed when the job has ended, and saved says that it was not just stopped.
+	done  chan struct{}
+	saved bool
+	// mending says that the record was saved before.
+	mending bool
+	// overCount says that the device had accepted the period's allowance already. Such a write is let in
+	// only to learn whether the network has it, which costs no slot.
+	overCount bool
+
+	// unheardOf says that the record is a post that has just been made, so that its author's shard has nothing to say of it.
+	unheardOf bool
+	// justRead is the network's version of a profile, for an edit's first attempt.
+	justRead *posting.Record
+	// submitted is when the write was accepted, by the lease clock, or long ago after a restart.
+	submitted time.Duration
+	// inTouch is like vigil, but counts calls at the gate too.
+	vigil, inTouch vigil
+	// anchored says that a post is saved on its author's shard, where a purge will list it.
+	anchored bool
+	// cancelledPurges are the cutoffs that a restored post passes.
+	cancelledPurges []posting.ID
+	// takenIn are the unsent versions whose changes an edit has, until it is sent.
+	takenIn []uint64
+	// footing is that of a profile that was readied since the peer started.
+	footing footing
+	// overtaken says that a later version lacks the changes of an app's profile.
+	overtaken bool
+	// recalledEarly says that the note for a delete that is dated ahead has been saved since the peer started.
+	recalledEarly bool
+	// interrupted says that the job was stopped for a delete, which must find its task.
+	interrupted atomic.Bool
+	// cutOff says that the job ends with nothing written: a removal has stopped its edit.
+	cutOff bool
+	// unexcused ends with ctx, or when the author's device has done this duty.
+	unexcused context.Context
+	excuse    context.CancelCauseFunc
+	// place is when the present attempt got in line. Its first tries all keep that, so a backlog is saved post by post.
+	place time.Time
+	// setback is that of the last round of an admission, or nil if the last attempt asked nobody.
+	setback *setback
+	// petitioned is when it first asked for the admission that it lacks.
+	petitioned time.Time
+	// awaitsPost says that a delete can do no more until its post comes, and repeated that its member has asked again.
+	awaitsPost atomic.Bool
+	repeated   async.Signal
+	// spent is the last period that had no slot for the record.
+	spent atomic.Uint64
+	// waitsOut is a period in which replicas count the record, and have no slot for it.
+	waitsOut uint64
+	known    known
+	// ticket is that of the present attempt.
+	ticket *ticket
+	// Publisher.mu guards the progress of a record, and the sites on which it has been saved.
+	progress   []*delivery
+	progressOf *posting.Record
+	sites      []recheck.Site
+	// It also guards whether the last attempt was admitted, and what has held that up.
+	hasPass bool
+	atGate  api.Obstacle
+}

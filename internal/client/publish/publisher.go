@@ -1,0 +1,298 @@
+// Package publish is the writing side of a peer: a durable outbox whose records are admitted by
+// their author's replicas and then saved on a quorum of each of their shards.
+package publish
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/base/network"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/data/text"
+	"github.com/murmur-search/murmur/internal/dht/clock"
+	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/proto/quorum"
+)
+
+// FutureSlack forgives a caller whose clock is a little ahead, within what replicas accept.
+const FutureSlack = posting.ClockSlack / 2
+
+// Config is what a publisher is made of.
+type Config struct {
+	*quorum.Client
+	Rules    network.Rules
+	Store    store.Store
+	Verifier *posting.Verifier
+	Clock    *clock.Clock
+	Log      *slog.Logger
+	// Rand must be safe for concurrent use.
+	Rand *rand.Rand
+	// Signer returns what can claim an author's slots on this peer.
+	Signer func(posting.Key) (posting.Signer, bool)
+	// Shared reports whether an identity's secret is on other devices too.
+	Shared func(posting.Key) bool
+	// Barred says why a post may not go out. It must not call the publisher.
+	Barred func(post *posting.Record) error
+	// See is told of this peer's own profiles once they are admitted: what it saved counts as seen.
+	See func([]*posting.Record) ([]*posting.Record, error)
+	// Seen returns the newest profile that this peer has seen, and FindProfile the network's.
+	Seen        func(posting.Key) *posting.Record
+	FindProfile func(context.Context, posting.Key) (current *posting.Record, sure bool)
+	// Find returns what a term has under an id. FindToAdmit can be sure of one that is being restored.
+	Find, FindToAdmit func(context.Context, shard.Shard, posting.ID) (found *posting.Record, sure bool)
+	// Authors returns the keys that write on this peer, and Recalls the network's of one.
+	Authors func() []posting.Key
+	Recalls func(context.Context, posting.Key) (recalls []*posting.Record, whole bool)
+	// SettleCopy returns once a pending copy of a part of a list of mutes may go on. It may delete it instead.
+	SettleCopy func(context.Context, *posting.Record) error
+}
+
+// Publisher is safe for concurrent use.
+type Publisher struct {
+	Config
+	// undone has, by key, what an app's last crossing edit has displaced.
+	undone   *lru.Cache[posting.Key, undone]
+	ctx      context.Context
+	workers  async.Group
+	queue    queue
+	yielding *rate.Limiter
+	slots    slots
+	// lookingAhead counts the lookups that no round has asked for yet.
+	lookingAhead atomic.Int64
+	// turns maps the names that are held to channels that close when they are let go.
+	turns sync.Map
+	// polled are the deletes that were last called pending. Each that has ended has until when that is news.
+	polled *lru.Cache[posting.ID, time.Duration]
+	// found are the members' own posts that have lately been shown or cancelled.
+	found   *lru.Cache[posting.ID, []byte]
+	checker *checker
+
+	// mu guards what follows.
+	mu     sync.Mutex
+	jobs   map[string]*job
+	closed bool
+	// halted counts the deletes that are about to replace a post's task.
+	halted map[posting.ID]int
+	// lastStamp keeps the posts of this peer apart in time.
+	lastStamp time.Time
+	// endWatch stops the looks for recalls, if any have begun.
+	endWatch context.CancelFunc
+}
+
+// Start resumes the writes that are in the outbox.
+func Start(cfg Config) *Publisher {
+	p := &Publisher{Config: cfg, jobs: map[string]*job{}, halted: map[posting.ID]int{}}
+	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
+	p.yielding = rate.NewLimiter(yieldRounds, usualRounds)
+	p.found, _ = lru.New[posting.ID, []byte](foundKept) // fails only for a size below 1
+	p.undone, _ = lru.New[posting.Key, undone](maxJobs)
+	p.polled, _ = lru.New[posting.ID, time.Duration](maxJobs)
+	p.ctx = p.workers.Open()
+	p.checker = newChecker(p)
+	p.workers.Go(func() { p.checker.run(p.ctx) })
+	p.wake(true)
+	if cfg.Store.Count(store.Receipts) > 0 {
+		p.watchRecalls()
+	}
+	return p
+}
+
+// Close stops writing. What is not yet saved stays in the outbox.
+func (p *Publisher) Close() {
+	p.mu.Lock()
+	p.closed = true
+	p.mu.Unlock()
+	p.workers.Close()
+}
+
+// Origin is what the caller knows of a write beyond its record.
+type Origin struct {
+	// New says that the record has just been made, so that the network cannot have it yet.
+	New bool
+	// RequestID, if set, makes a repeat of the request give the same post.
+	RequestID string
+	// Dated says that the caller chose the post's time, which a repeat must then have too.
+	Dated bool
+	// Imported says that the post is one of many, which must leave the member some of the rate.
+	Imported bool
+	// Lost says that the network lacks a post that was saved.
+	Lost bool
+	// Relists is the time of a withdrawal that a part of a list is known to come after, in microseconds since 1970.
+	Relists int64
+	// unbounded lets the write into a full outbox.
+	unbounded bool
+	// byCancel says that a delete was not asked for, but is how its post is cancelled.
+	byCancel bool
+	// adopted says that a delete was found on the network.
+	adopted bool
+	// current is the network's version of a profile, if that has just been read.
+	current *posting.Record
+}
+
+// Compose makes the record of a draft, dated now unless that names a time.
+func (p *Publisher) Compose(author posting.Signer, draft api.Draft) (*posting.Record, error) {
+	if err := text.CheckLabelled(draft.Text, draft.Labels); err != nil {
+		return nil, api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	switch now := p.Verifier.Now(); {
+	case draft.Time.IsZero():
+		draft.Time = p.stamp(now)
+	case draft.Time.After(now.Add(FutureSlack)):
+		return nil, api.Errorf(api.ErrInvalid, "the post is dated in the future; the network's time is %s", now.UTC().Format(time.RFC3339))
+	case draft.Time.Unix() < 0:
+		return nil, api.Errorf(api.ErrInvalid, "the post is dated before 1970")
+	}
+	post, err := author.WithPayload(draft.Payload).WithLabels(draft.Labels).Post(draft.Time, draft.Text)
+	if err != nil {
+		return nil, api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	return post, nil
+}
+
+// Post publishes a signed post.
+func (p *Publisher) Post(ctx context.Context, post *posting.Record, origin Origin) (api.Receipt, error) {
+	switch {
+	case len(origin.RequestID) > api.MaxRequestID:
+		return api.Receipt{}, api.Errorf(api.ErrInvalid, "a request id holds at most %d bytes", api.MaxRequestID)
+	case origin.RequestID != "":
+		return p.postOnce(ctx, post, origin)
+	}
+	return p.post(ctx, post, origin, nil)
+}
+
+func (p *Publisher) post(ctx context.Context, post *posting.Record, origin Origin, alongside func(store.Writer) error) (api.Receipt, error) {
+	receipt, err := p.Receipt(post.ID)
+	signedAnew := receipt.ID != post.ID.String()
+	ended := receipt.State == api.Saved && !origin.Lost || receipt.State == api.Deleted
+	if err == nil && (signedAnew || ended || p.Undelivered(post.ID) != nil) {
+		if alongside != nil {
+			err = p.Store.Update(alongside)
+		}
+		return receipt, err
+	}
+	var noted atomic.Bool
+	var note func(store.Writer) error
+	if alongside != nil {
+		note = func(w store.Writer) error {
+			noted.Store(true)
+			return alongside(w)
+		}
+	}
+	j, err := p.submit(task{Record: post.Raw}, post, origin, note)
+	if err != nil {
+		return api.Receipt{}, err
+	}
+	state, err := j.await(ctx)
+	if state != "" && alongside != nil && !noted.Load() { // the job was another request's, or had nothing to keep
+		err = cmp.Or(p.Store.Update(alongside), err)
+	}
+	if err != nil {
+		return api.Receipt{}, err
+	}
+	return p.Receipt(post.ID)
+}
+
+func (p *Publisher) stamp(now time.Time) time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now = now.Round(0).Truncate(time.Microsecond)
+	if behind := p.lastStamp.Sub(now); behind >= 0 && behind < FutureSlack {
+		now = p.lastStamp.Add(time.Microsecond)
+	}
+	p.lastStamp = now
+	return now
+}
+
+// Tombstone makes the record that deletes one of the author's posts.
+func (p *Publisher) Tombstone(ctx context.Context, author posting.Signer, id posting.ID) (*posting.Record, error) {
+	if !id.By(author.Key()) {
+		return nil, api.Errorf(api.ErrForbidden, "the post is another identity's")
+	}
+	tombstone, err := author.Tombstone(id)
+	if err != nil || id.IsCutoff() || errors.Is(p.Verifier.Verify(tombstone), posting.ErrFuture) && p.isSurelyNoPost(ctx, tombstone) {
+		return nil, errNoSuchPost
+	}
+	return tombstone, nil
+}
+
+// isSurelyNoPost is for a tombstone that no replica would rule on yet. Its date proves nothing, since clocks can go back.
+func (p *Publisher) isSurelyNoPost(ctx context.Context, tombstone *posting.Record) bool {
+	if _, err := p.Receipt(tombstone.ID); !errors.Is(err, api.ErrNotFound) {
+		return false
+	}
+	found, sure := p.Find(ctx, shard.Author(tombstone.Author, shard.Posts), tombstone.ID)
+	return found == nil && sure
+}
+
+// Delete publishes a signed tombstone, wherever its post was made.
+func (p *Publisher) Delete(ctx context.Context, tombstone *posting.Record) (api.State, error) {
+	return p.deleteCurrent(ctx, tombstone)
+}
+
+// Adopt sees a post or delete through that was found in its author's shard. That comes first, so its terms may lack it.
+func (p *Publisher) Adopt(ctx context.Context, record *posting.Record) (api.State, error) {
+	if record.Kind == posting.Tombstone {
+		return p.delete(ctx, record, Origin{adopted: true})
+	}
+	j, err := p.submit(task{Record: record.Raw}, record, Origin{}, nil)
+	if err != nil {
+		return "", err
+	}
+	return j.await(ctx)
+}
+
+func (p *Publisher) delete(ctx context.Context, tombstone *posting.Record, origin Origin) (api.State, error) {
+	if p.tellEnd(tombstone.ID) {
+		return api.Saved, nil
+	}
+	j, err := p.startDelete(tombstone, origin)
+	if err != nil {
+		return "", err
+	}
+	state, err := j.await(ctx)
+	p.noteReply(tombstone.ID, state)
+	return state, err
+}
+
+// startDelete returns the job of a tombstone. A receipt spares it no work, since the network may have lost it.
+func (p *Publisher) startDelete(tombstone *posting.Record, origin Origin) (*job, error) {
+	id := tombstone.ID
+	t := task{Record: tombstone.Raw, ByCancel: origin.byCancel, Sent: origin.adopted}
+	var replacePost func(store.Writer) error
+	if post, ok := p.halt(id); ok {
+		t.Former, t.Slot, t.Unfinished = [][]byte{post.Record}, post.Slot, true
+		// To earn its tombstone a free admission, a held post would have to be put on its author's shard.
+		t.Admitted, t.Admission = post.Admitted && post.Caution.hold() == "", post.Admission
+		t.PostCaution, t.Dated, t.Replaces = post.Caution, post.Dated, post.Replaces
+		t.PostAccepted, t.PostDoubt = post.Accepted, post.Doubt
+		// The tombstone takes the post's place in one step, so that a crash leaves one or the other.
+		replacePost = func(w store.Writer) error { return w.Delete(store.Outbox, taskKey(id, posting.SumOf(post.Record))) }
+	} else if kept, _ := p.kept(id); kept.State == api.Saved {
+		t.Former, t.Admitted = [][]byte{kept.Record}, true
+	} else if post, ok := p.found.Peek(id); ok {
+		t.Former = [][]byte{post}
+	} else {
+		t.Homes = kept.homes()
+	}
+	j, err := p.submit(t, tombstone, origin, replacePost)
+	if err == nil {
+		err = j.confirm()
+	}
+	if err == nil && t.Unfinished {
+		err = j.keep()
+	}
+	p.resume(id)
+	return j, err
+}

@@ -1,0 +1,99 @@
+package publish
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+)
+
+// caution is what decides whether a write must wait for its member. It rests on no clock.
+//
+//	going ──found in a copy, overtaken, or meets a cutoff after its request──▶ held ──confirmed──▶ going
+type caution struct {
+	// Heard is the highest number of a cutoff that a post is known to come after.
+	Heard uint64 `cbor:"1,keyasint,omitzero"`
+	// Met is the cutoff that holds it, and Overruled the last that did.
+	Met       posting.ID `cbor:"2,keyasint,omitzero"`
+	Overruled posting.ID `cbor:"3,keyasint,omitzero"`
+	// Copied says that the write was found in a copy of the folder, whose original may have cancelled it.
+	Copied bool `cbor:"4,keyasint,omitzero"`
+	// Insists says that the member wants a post sent though its author's shard may lack cutoffs.
+	Insists bool `cbor:"5,keyasint,omitzero"`
+	// Overtaken is the version that holds a profile, and Follows the one above which the member wants it.
+	Overtaken uint64 `cbor:"6,keyasint,omitzero"`
+	Follows   uint64 `cbor:"7,keyasint,omitzero"`
+	// Settled are the fields in which a profile has no more say, since a later one of this device has gone out.
+	Settled Fields `cbor:"12,keyasint,omitzero"`
+	// Outdone says that it had been sent by then, and so must still be seen through.
+	Outdone bool `cbor:"17,keyasint,omitzero"`
+	// Relists is the time of the last withdrawal in spite of which the member wants a part of a list sent.
+	Relists int64 `cbor:"23,keyasint,omitzero"`
+}
+
+// settled takes in a later profile of this device.
+func (c caution) settled(fields Fields, sent bool) caution {
+	c.Settled, c.Outdone = c.Settled|fields, sent
+	return c
+}
+
+func (c caution) isReplaced() bool { return c.Settled == allFields && !c.Outdone }
+
+// hold is empty for a write that may go on.
+func (c caution) hold() api.Hold {
+	switch {
+	case c.isReplaced():
+	case c.Met.Number() > 0, c.Met.WithdrawnAt() > 0:
+		return api.ByPurge
+	case c.Copied || c.Met.IsCutoff(): // a post that was signed anew elsewhere shows that this folder is a copy
+		return api.ByCopy
+	case c.Overtaken > 0:
+		return api.ByProfile
+	}
+	return ""
+}
+
+// met takes in a cutoff, which may be known to come before the post.
+func (c caution) met(cutoff posting.ID, cameFirst bool) caution {
+	if cameFirst && cutoff.Number() > 0 {
+		c.Heard = max(c.Heard, cutoff.Number())
+	} else {
+		c.Met = cutoff
+	}
+	return c
+}
+
+// confirmed takes in the member's word, which comes after every cutoff that the device has heard of.
+func (c caution) confirmed(heard uint64, flagged bool) caution {
+	return caution{
+		Heard: max(c.Heard, heard, c.Met.Number()), Overruled: cmp.Or(c.Met, c.Overruled), Insists: c.Insists || flagged,
+		Follows: max(c.Follows, c.Overtaken), Settled: c.Settled, Relists: max(c.Relists, c.Met.WithdrawnAt()),
+	}
+}
+
+// overtakenBy takes in the version that holds a profile, or 0 if none does any longer.
+func (c caution) overtakenBy(version uint64) caution {
+	c.Overtaken = version
+	return c
+}
+
+// madeElsewhere takes in that the network has the write, so that it was not cancelled.
+func (c caution) madeElsewhere() caution {
+	c.Copied = false
+	return c
+}
+
+// vigil says whether a whole purge can have passed a waiting post by. That takes a gap between two of the post's
+// calls at its author's shard, as when its device is offline. Its times are by the lease clock.
+type vigil struct {
+	last   time.Duration
+	broken bool
+}
+
+func (v vigil) brokenAt(now time.Duration) bool { return v.broken || now-v.last > api.PurgeSettles }
+
+// called takes in a round that has reached the network. whole says that a quorum was sure of there being no cutoff.
+func (v vigil) called(now time.Duration, whole bool) vigil {
+	return vigil{last: now, broken: !whole && v.brokenAt(now)}
+}

@@ -1,0 +1,159 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/disk/store"
+)
+
+// HoldWrites has some of the pending writes wait for their member, as part of an update. A copy of a folder cannot
+// know whether its original has cancelled them.
+func HoldWrites(w store.Writer, which func(*posting.Record) bool) (err error) {
+	held := map[string]task{}
+	ownTasksIn(w, nil, func(key []byte, t task, record *posting.Record) bool {
+		if which(record) && (t.isCancellable() || record.Kind == posting.Post) {
+			held[string(key)] = t
+		}
+		return true
+	})
+	for key, t := range held {
+		t.Caution.Copied = true
+		err = cmp.Or(err, t.put(w, []byte(key)))
+	}
+	return err
+}
+
+// Confirm lets a held write go on, and waits for it as its first request did.
+func (p *Publisher) Confirm(ctx context.Context, id string) (api.State, error) {
+	j, err := p.pendingJob(id)
+	if err == nil {
+		err = j.confirm()
+	}
+	if err != nil {
+		return "", err
+	}
+	return j.await(ctx)
+}
+
+// hold says why the job waits for its member, if it does.
+func (j *job) hold() api.Hold {
+	hold := j.caution.Load().hold()
+	if hold == "" && j.flagged.Load() {
+		return api.ByFlag
+	}
+	return hold
+}
+
+func (j *job) isHeld() bool { return j.caution.Load().hold() != "" }
+
+func (j *job) confirm() error {
+	hold := j.hold()
+	if hold == "" {
+		return nil
+	}
+	heard, seen := j.heard(j.record.Author), Newest(j.Seen(j.record.Author)).Version
+	return j.changeCaution(func(c caution) caution {
+		if j.record.Kind == posting.Profile {
+			c = c.overtakenBy(max(c.Overtaken, seen))
+		}
+		return c.confirmed(heard, hold == api.ByFlag)
+	})
+}
+
+// changeCaution takes effect once the disk agrees.
+func (j *job) changeCaution(change func(caution) caution) error {
+	return j.unlessDropped(func() error {
+		next := j.latest
+		next.Caution = change(*j.caution.Load())
+		if j.inOutbox.Load() {
+			err := j.update(func(w store.Writer) error {
+				if w.Get(store.Outbox, j.key) == nil { // the job has just ended
+					return nil
+				}
+				return next.put(w, j.key)
+			})
+			if err != nil {
+				return err
+			}
+		}
+		j.caution.Store(&next.Caution)
+		j.flagged.Store(false)
+		j.cautionChanged.Raise()
+		return nil
+	})
+}
+
+// awaitConfirmation returns once the job may go on, or has been stopped.
+func (j *job) awaitConfirmation() {
+	if j.isHeld() {
+		j.watchRecalls()
+	}
+	for pause := firstLook; j.isHeld() && j.ctx.Err() == nil; pause = min(2*pause, longestWatch) {
+		var again <-chan time.Time
+		if final := j.lookForAnswer(); !final {
+			again = time.After(pause)
+		}
+		select {
+		case <-again:
+		case <-j.cautionChanged:
+		case <-j.ctx.Done():
+		}
+	}
+}
+
+// lookForAnswer spares the member the question if the network has the write, or what supersedes it.
+// It reports whether another look would be of no use.
+func (j *job) lookForAnswer() (final bool) {
+	if j.record.Kind == posting.Profile {
+		current, sure := j.FindProfile(j.ctx, j.record.Author)
+		made := Newest(current).Version >= j.versionOf(&j.task, j.record)
+		j.unmade.CompareAndSwap(false, sure && !made)
+		// If the disk fails, the next look tries again.
+		switch newest, c := Newest(current), j.caution.Load(); {
+		case c.Copied && made:
+			_ = j.changeCaution(caution.madeElsewhere)
+		case c.Overtaken > 0 && newest.Version > c.Overtaken && !j.mayStillCount(newest):
+			_ = j.changeCaution(func(c caution) caution { return c.overtakenBy(0) })
+		}
+		return false
+	}
+	found, sure := j.Find(j.ctx, shard.Author(j.record.Author, shard.Posts), j.record.ID)
+	if found != nil && found.Kind == posting.Post && j.Sent && j.hold() == api.ByPurge {
+		found = cmp.Or(j.retract(), found)
+	}
+	switch isPost := j.record.Kind == posting.Post; {
+	case found != nil && found.Kind == posting.Tombstone:
+		j.meet([]*posting.Record{found})
+		return j.changeCaution(func(caution) caution { return caution{} }) == nil
+	case found != nil && isPost && j.caution.Load().Copied:
+		return j.changeCaution(caution.madeElsewhere) == nil
+	}
+	j.unmade.CompareAndSwap(false, sure)
+	return sure && !j.Sent // a purge may yet list a post that has partly gone out
+}
+
+// retract is for a held post that shows, because a replica took it before it had the cutoff. The purge may have missed
+// it, and yet it may be the later of the two. So a copy is held in its place, and the tombstone returned, or else nil.
+func (j *job) retract() *posting.Record {
+	post := j.record
+	signer, signs := j.secretOf(post.Author)
+	if !signs {
+		return nil
+	}
+	tombstone, _ := signer.Tombstone(post.ID) // which is the author's
+	anew, err := signer.Like(post).Post(post.ID.Time().Add(time.Microsecond), post.Text)
+	if err != nil {
+		return nil
+	}
+	held := task{Record: anew.Raw, Accepted: j.Accepted, Caution: *j.caution.Load()}
+	if j.Store.Update(func(w store.Writer) error { return held.succeed(w, post.ID, anew) }) != nil {
+		return nil
+	}
+	j.wake(true)
+	return tombstone
+}

@@ -1,0 +1,151 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/murmur-search/murmur/internal/client/recheck"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// lapsingTime is the end of a period, in which its unused slots are spare.
+const lapsingTime = 5 * time.Second
+
+// mending is what came of a try at putting a saved record back.
+type mending uint8
+
+const (
+	// unmended also stands for a try that has worked, since only the next look shows that.
+	unmended mending = iota
+	superseded
+	needsSlot
+)
+
+// mend writes a record again to the sites that lack it. It keeps nothing in the outbox, since the record is saved.
+func (p *Publisher) mend(ctx context.Context, c *check, record *posting.Record, found map[int]recheck.Finding) mending {
+	j, end := p.errand(ctx, task{Record: c.Record, Admitted: true, Admission: c.Admission, Caution: c.Caution}, record)
+	defer end()
+
+	if p.hasTask(record.ID) || record.Kind == posting.Post && p.Barred(record) != nil {
+		return unmended
+	}
+	asked := j.ask(record, p.period(), nil)
+	if asked.superseded() || lacked(asked.err) && p.isDeletedAt(ctx, c.Plan.Sites, record) {
+		return superseded
+	}
+	found = maps.Clone(found)
+	maps.DeleteFunc(found, func(i int, f recheck.Finding) bool { return f == recheck.Held && c.Plan.IsCard(i) })
+	lacking := recheck.ToMend(found, j.deletableElsewhere())
+	if len(lacking) == 0 {
+		return unmended
+	}
+	admission, outcome := j.readmit(asked)
+	if admission == nil {
+		return outcome
+	}
+	if record.Kind == posting.Post {
+		c.Admission = admission
+	}
+	var writes errgroup.Group
+	writes.SetLimit(maxLooks)
+	for _, i := range lacking {
+		writes.Go(func() error {
+			j.writeAgain(&c.Plan.Sites[i], admission.Pass())
+			return nil
+		})
+	}
+	_ = writes.Wait() // none fails
+	return unmended
+}
+
+// isDeletedAt reports whether any of a post's terms has its tombstone. A copy of this folder may have made one.
+func (p *Publisher) isDeletedAt(ctx context.Context, sites []recheck.Site, record *posting.Record) bool {
+	if record.Kind != posting.Post {
+		return false
+	}
+	var deleted atomic.Bool
+	var reads errgroup.Group
+	reads.SetLimit(maxLooks)
+	for _, site := range sites {
+		reads.Go(func() error {
+			if found, _ := p.Find(ctx, shard.Shard{Home: site.Shard.Home}, record.ID); found != nil && rivals(record, found) {
+				deleted.Store(true)
+			}
+			return nil
+		})
+	}
+	_ = reads.Wait() // none fails
+	return deleted.Load()
+}
+
+// writeAgain makes one try from a site's home, which may no longer lead there, and notes where the record has gone.
+func (j *job) writeAgain(site *recheck.Site, pass wire.Pass) {
+	j.tryOnce(&delivery{term: shard.Term{Shard: shard.Shard{Home: site.Shard.Home}}, class: bulk}, j.record, pass)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	i := slices.IndexFunc(j.sites, func(s recheck.Site) bool { return s.Shard == site.Shard })
+	if i < 0 {
+		i = slices.IndexFunc(j.sites, func(s recheck.Site) bool { return s.Shard.Home == site.Shard.Home })
+	}
+	if i >= 0 {
+		site.Shard, site.Hinted, site.Vouchers = j.sites[i].Shard, j.sites[i].Hinted, j.sites[i].Vouchers
+	}
+}
+
+// hasTask reports whether the outbox has a version of a record, such as its tombstone.
+func (p *Publisher) hasTask(id posting.ID) (has bool) {
+	err := p.tasks(id, func(task, *posting.Record) bool {
+		has = true
+		return false
+	})
+	return has || err != nil
+}
+
+func (j *job) deletableElsewhere() bool {
+	_, ours := j.secretOf(j.record.Author)
+	deletable := j.record.Kind == posting.Post || j.record.Kind == posting.Profile && !j.record.IsRemoval()
+	return deletable && (!ours || j.Shared(j.record.Author))
+}
+
+// readmit returns an admission for a saved record, once a quorum of its author's replicas have nothing against it.
+func (j *job) readmit(asked ruled) (*wire.Admission, mending) {
+	if !lacked(asked.err) || errors.Is(asked.err, errInDoubt) && j.deletableElsewhere() {
+		return asked.admission, unmended
+	}
+	record, now := j.record, j.Verifier.Now()
+	period := wire.PeriodAt(now, j.Rules.Period)
+	j.unheardOf = true // the author's shard has had its say
+	if record.Kind == posting.Post && j.Admission != nil {
+		if j.current(new(j.Admission.Pass())) {
+			return j.Admission, unmended
+		}
+		j.Slot = posting.Slot{Period: period, Number: noSlot}
+		if free := j.admit(record).admission; free != nil {
+			return free, unmended
+		}
+	}
+	// Only a slot that is about to lapse is taken, so that the member does not miss it.
+	if now.Before(j.slotsLapseAt(now)) {
+		return nil, needsSlot
+	}
+	if j.Slot = j.slots.pickSpare(record.Author, period); j.Slot.Number == noSlot {
+		return nil, needsSlot
+	}
+	j.Admitted, j.postUnknown, j.mending = false, true, true
+	return j.admit(record).admission, unmended
+}
+
+// slotsLapseAt returns the first moment from t on at which a period's unused slots are spare.
+func (p *Publisher) slotsLapseAt(t time.Time) time.Time {
+	period := p.Rules.Period
+	end := wire.PeriodEnd(wire.PeriodAt(t, period), period)
+	return t.Add(max(end.Sub(t)-min(lapsingTime, period/2), 0))
+}

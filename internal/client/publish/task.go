@@ -1,0 +1,129 @@
+package publish
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/dht/clock"
+	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// task is a write in the outbox. Its key is the record's ID and sum; for a duty, the ID, the sum
+// of the version that it displaces, and one more byte.
+type task struct {
+	Record []byte `cbor:"1,keyasint"`
+	// Former are the versions that Record supersedes, whose shards it must reach too.
+	Former [][]byte `cbor:"2,keyasint,omitzero"`
+	// Slot is the one that was last claimed, so that a retry does not take a second.
+	Slot posting.Slot `cbor:"3,keyasint,omitzero"`
+	// Admitted says that the record, or a tombstone's post, may be on some shard.
+	Admitted bool `cbor:"4,keyasint,omitzero"`
+	// Admission is a post's last, which earns it the next.
+	Admission *wire.Admission `cbor:"5,keyasint,omitzero"`
+	// Unfinished says that a tombstone's post was still in this outbox.
+	Unfinished bool `cbor:"6,keyasint,omitzero"`
+	// Pause is set for a duty: a write that we took on as one of the author's replicas.
+	Pause time.Duration `cbor:"7,keyasint,omitzero"`
+	// Sent says that the record itself may be on some shard, so that it cannot be withdrawn.
+	Sent bool `cbor:"8,keyasint,omitzero"`
+	// Accepted is when the member asked for the write, in microseconds since 1970.
+	Accepted int64 `cbor:"9,keyasint,omitzero"`
+	// ByCancel says that a tombstone is how its post was cancelled, and Restored that a post's delete was.
+	ByCancel bool `cbor:"10,keyasint,omitzero"`
+	Restored bool `cbor:"11,keyasint,omitzero"`
+	// Keeps and Builds are those of a profile's Update.
+	Keeps  Fields `cbor:"12,keyasint,omitzero"`
+	Builds bool   `cbor:"13,keyasint,omitzero"`
+	// Doubt is set if Accepted, and a profile's version, were taken from a clock that was not confirmed.
+	Doubt *clock.Moment `cbor:"14,keyasint,omitzero"`
+	// Above is the newest version of a profile that may have shown when this one was made.
+	Above uint64 `cbor:"15,keyasint,omitzero"`
+	// Homes are those of the terms of a tombstone's post, if that was cancelled here and its text is gone.
+	Homes []ring.Position `cbor:"16,keyasint,omitzero"`
+	// Base is the newest version that may have shown when an edit was made or, once it is sent, when it went out.
+	Base []byte `cbor:"17,keyasint,omitzero"`
+	// PostAccepted and PostDoubt are those of an Unfinished post, for when its delete is cancelled.
+	PostAccepted int64         `cbor:"19,keyasint,omitzero"`
+	PostDoubt    *clock.Moment `cbor:"20,keyasint,omitzero"`
+	// Unconfirmed is how a store of version 3 says Caution.Copied.
+	Unconfirmed bool `cbor:"21,keyasint,omitzero"`
+	// Caution is as it was last written. A job has the present one. PostCaution is that of an Unfinished post.
+	Caution     caution `cbor:"22,keyasint,omitzero"`
+	PostCaution caution `cbor:"23,keyasint,omitzero"`
+	// Dated says that the caller chose a post's date.
+	Dated bool `cbor:"24,keyasint,omitzero"`
+	// Replaces is the ID that a post had before it was signed anew, until the network has been told.
+	Replaces posting.ID `cbor:"25,keyasint,omitzero"`
+	// Rank orders the profiles that are signed here, as their first versions did.
+	Rank uint64 `cbor:"30,keyasint,omitzero"`
+	// Recalled says that a tombstone may be among its author's recalls, from which nothing takes it back.
+	Recalled bool `cbor:"31,keyasint,omitzero"`
+	// FromBase are the fields that a sent edit has from Base.
+	FromBase Fields `cbor:"38,keyasint,omitzero"`
+	// Awaited says that an app's profile is new, and that the app may still be waiting for the reply.
+	Awaited bool `cbor:"-"`
+}
+
+// base is empty if there was none.
+func (t *task) base() *posting.Record {
+	base, _ := posting.Parse(t.Base)
+	return Newest(base)
+}
+
+func (t *task) isDuty() bool { return t.Pause > 0 }
+
+func (t *task) isCancellable() bool { return !t.Sent && !t.ByCancel }
+
+// knowsTerms reports whether a tombstone can be taken to its post's terms.
+func (t *task) knowsTerms() bool { return len(t.Former) > 0 || len(t.Homes) > 0 }
+
+func decodeTask(encoded []byte) (t task, record *posting.Record, err error) {
+	if cbor.Unmarshal(encoded, &t) != nil {
+		if t, err = decodeFirstTask(encoded); err != nil {
+			return t, nil, err
+		}
+	}
+	t.upgrade()
+	record, err = posting.Parse(t.Record)
+	return t, record, err
+}
+
+func (t *task) put(w store.Writer, key []byte) error { return store.PutCBOR(w, store.Outbox, key, t) }
+
+func taskKey(id posting.ID, sum posting.Sum) []byte { return append(id[:], sum[:]...) }
+
+// isDuty tells a duty by its key.
+func isDuty(key []byte) bool { return len(key) > len(posting.ID{})+len(posting.Sum{}) }
+
+// tasksOf calls f for the tasks with a record ID, or for all if id is nil, until it returns false.
+func tasksOf(tx store.Reader, id *posting.ID, f func(key []byte, t task, r *posting.Record) bool) {
+	someTasksOf(tx, id, func([]byte) bool { return true }, f)
+}
+
+// tasks is tasksOf outside a transaction.
+func (p *Publisher) tasks(id posting.ID, f func(t task, r *posting.Record) bool) error {
+	return p.Store.View(func(tx store.Reader) error {
+		tasksOf(tx, &id, func(_ []byte, t task, r *posting.Record) bool { return f(t, r) })
+		return nil
+	})
+}
+
+// someTasksOf is tasksOf, and reads only those whose keys are wanted. A replica may have thousands.
+func someTasksOf(tx store.Reader, id *posting.ID, wanted func(key []byte) bool, f func(key []byte, t task, r *posting.Record) bool) {
+	var from, to []byte
+	if id != nil {
+		from, to = id[:], append(id[:len(id):len(id)], bytes.Repeat([]byte{0xff}, len(posting.Sum{})+1)...)
+	}
+	tx.Ascend(store.Outbox, from, to, func(k, v []byte) bool {
+		if !wanted(k) {
+			return true
+		}
+		t, record, err := decodeTask(v)
+		return err != nil || f(bytes.Clone(k), t, record)
+	})
+}

@@ -1,0 +1,134 @@
+package publish
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/disk/metakey"
+	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// This file brings what earlier releases have stored up to date.
+
+// A store of version 3 may have notes of posts that were saved while their author's shard was flagged. Each is held
+// against the cutoffs of that time once the recalls are whole. No new ones are made.
+//
+//	"unchecked/" | the post's ID  →  when it was accepted, in microseconds since 1970 (8)
+const uncheckedPrefix = metakey.UncheckedPrefix
+
+func uncheckedKey(id posting.ID) []byte { return append([]byte(uncheckedPrefix), id[:]...) }
+
+// uncheckedPosts returns when each of an author's was accepted.
+func (p *Publisher) uncheckedPosts(author posting.Key) map[posting.ID]uint64 {
+	return store.Peek(p.Store, func(tx store.Reader) map[posting.ID]uint64 { return uncheckedIn(tx, author) })
+}
+
+func uncheckedIn(tx store.Reader, author posting.Key) map[posting.ID]uint64 {
+	posts := map[posting.ID]uint64{}
+	tx.Ascend(store.Meta, []byte(uncheckedPrefix), []byte(uncheckedPrefix+"\xff"), func(key, value []byte) bool {
+		if id := posting.ID(key[len(uncheckedPrefix):]); id.By(author) {
+			posts[id] = binary.BigEndian.Uint64(value)
+		}
+		return true
+	})
+	return posts
+}
+
+// ForgetUnchecked erases an author's notes as part of an update.
+func ForgetUnchecked(w store.Writer, author posting.Key) error {
+	return eraseUnchecked(w, uncheckedIn(w, author))
+}
+
+func eraseUnchecked(w store.Writer, posts map[posting.ID]uint64) (err error) {
+	for id := range posts {
+		err = errors.Join(err, w.Delete(store.Meta, uncheckedKey(id)))
+	}
+	return err
+}
+
+// deletePurged deletes those of some unchecked posts that a purge covers.
+// One that has not ended may have been cancelled, so it deletes nothing.
+func (p *Publisher) deletePurged(
+	ctx context.Context, author posting.Key, posts map[posting.ID]uint64, recalls []*posting.Record,
+) (err error) {
+	signer, ok := p.secretOf(author)
+	held := map[posting.ID]bool{}
+	for _, recall := range recalls {
+		held[recall.ID] = true
+	}
+	for id, accepted := range posts {
+		asked := wire.Admit{Unheard: accepted, Lifted: p.liftedFor(author, id, accepted)}
+		covers := func(cutoff *posting.Record) bool {
+			// Such a cutoff's number is its time, and a second, one lower, says that its purge has ended.
+			return asked.Heeds(cutoff.ID, id) && held[posting.CutoffID(author, cutoff.ID.Order(), cutoff.ID.Number()-1)]
+		}
+		if !ok || !slices.ContainsFunc(recalls, covers) {
+			continue
+		}
+		tombstone, failure := signer.Tombstone(id)
+		if failure == nil {
+			_, failure = p.DeleteInBulk(ctx, tombstone)
+		}
+		err = errors.Join(err, failure)
+	}
+	return err
+}
+
+func (p *Publisher) noteChecked(posts map[posting.ID]uint64) error {
+	if len(posts) == 0 {
+		return nil
+	}
+	return p.Store.Update(func(w store.Writer) error { return eraseUnchecked(w, posts) })
+}
+
+// firstTask is a task as the first release stored it.
+// Its admission is left behind, which may cost a post a second slot.
+type firstTask struct {
+	_          struct{} `cbor:",toarray"`
+	Record     []byte
+	Former     [][]byte
+	Slot       posting.Slot
+	Admitted   bool
+	Admission  cbor.RawMessage
+	Unfinished bool
+	Pause      time.Duration
+}
+
+func decodeFirstTask(encoded []byte) (task, error) {
+	var old firstTask
+	err := cbor.Unmarshal(encoded, &old)
+	return task{
+		Record: old.Record, Former: old.Former, Slot: old.Slot, Admitted: old.Admitted, Sent: old.Admitted,
+		Unfinished: old.Unfinished, Pause: old.Pause,
+	}, err
+}
+
+// upgrade is for a task from a store of version 3.
+func (t *task) upgrade() { t.Caution.Copied, t.Unconfirmed = t.Caution.Copied || t.Unconfirmed, false }
+
+// respelledAtOnce is about five minutes' work, which a restart may make a peer repeat.
+const respelledAtOnce = 512
+
+// Respell makes one try at writing some stored posts to their late terms, and returns those that need no other.
+func (p *Publisher) Respell(ctx context.Context, entries []shard.Key) (done []shard.Key) {
+	var tried []holding
+	// Each holder has its own order, so they share the work.
+	for _, i := range p.Rand.Perm(len(entries))[:min(len(entries), respelledAtOnce)] {
+		tried = append(tried, holding{key: entries[i]})
+	}
+	completed, _ := p.completeEach(ctx, tried, func(r *posting.Record) []shard.Term {
+		return append([]shard.Term{shard.From(r.Author, shard.Posts)}, shard.LateTermsOf(r)...)
+	})
+	for _, h := range completed {
+		done = append(done, h.key)
+	}
+	return done
+}

@@ -1,0 +1,196 @@
+package search
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/lease"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
+	"github.com/murmur-search/murmur/internal/hot"
+	"github.com/murmur-search/murmur/internal/hot/vote"
+	"github.com/murmur-search/murmur/internal/net/transport"
+	"github.com/murmur-search/murmur/internal/proto/quorum"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+const (
+	// RecordBytes is the size of a usual record.
+	RecordBytes = 235
+	// refBytes is that of a reference or a hand-over, tieBytes the rest of a sum, and pageBytes the rest of a page.
+	refBytes, tieBytes, pageBytes = 14, 9, 120
+	// RelayedBytes is what a relay adds: the votes for its page, and a few tombstones.
+	RelayedBytes = 150*vote.Ample + 130*wire.FewShadows
+	// fewMatchesBytes is what one datagram earns, and enough for most queries of three words or of one whole name.
+	fewMatchesBytes = 2200
+	// longPageBytes is what two earn. Posts in some languages fill it.
+	longPageBytes = 6800
+)
+
+var errStale = errors.New("the page is too old")
+
+// replySizes returns the likely sizes of a page of records and of one of references.
+func replySizes(read wire.Read, terms int, first bool) (full, brief int) {
+	full, brief = pageBytes+int(read.Limit)*RecordBytes, pageBytes+int(read.Limit+read.Extra)*refBytes
+	if read.Shard.Content() != shard.Posts {
+		brief += int(read.Limit+read.Extra) * tieBytes
+	}
+	if n := len(read.Doubted); n > 0 {
+		full = max(pageBytes+n*RecordBytes, fewMatchesBytes) // so few may all be long
+	}
+	if terms > 2 || read.Filter.Mode == shard.Named || read.Filter.Mode == shard.Scattered {
+		full = min(full, fewMatchesBytes)
+	}
+	if terms > 1 && first {
+		brief = max(brief, pageBytes+int(read.Handovers)*refBytes)
+	}
+	return full, brief
+}
+
+// lookupFor returns how to make a lookup that asks for advice.
+func lookupFor(errand wire.Errand) overlay.RouteOptions {
+	return overlay.RouteOptions{
+		Class: transport.Search, Note: wire.EncodeNote(errand), NoteBytes: hot.AdviceBytes, Last: errand.Ticket != nil,
+	}
+}
+
+// lookUpFirstPage looks up the home, so that contacts can count the query and advise relays.
+func (s *scan) lookUpFirstPage(ctx context.Context) {
+	s.relays = true
+	how := lookupFor(wire.Errand{Query: wire.QueryOf(s.home, s.pool.matcher.Filter), Ticket: s.firstTicket(ctx)})
+	s.routes = s.Overlay.Route(ctx, s.home.Home, how)
+}
+
+// routesFor returns the lookup of a read, if it needs one, and tells the plan what that has started.
+func (s *scan) routesFor(ctx context.Context, plan *readPlan, first bool) <-chan overlay.Route {
+	if first && s.routes != nil {
+		if plan.hurried && s.ahead.IsFor(plan.read) {
+			plan.ahead, plan.senders = s.ahead, s.ahead.Senders
+		}
+		return s.routes
+	}
+	if len(plan.given) > 0 {
+		return nil
+	}
+	how := overlay.RouteOptions{Class: transport.Search}
+	var ticket *wire.Ticket
+	if plan.ahead, ticket = s.readAhead(ctx, plan); ticket != nil {
+		how = lookupFor(wire.Errand{Ticket: ticket})
+	}
+	return s.Overlay.Route(ctx, plan.read.Shard.Position(), how)
+}
+
+// drive runs a read of a source until it has a page or ctx ends.
+func (s *scan) drive(ctx context.Context, g *gather, first bool) gathered {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	routes := s.routesFor(ctx, &g.readPlan, first)
+	driver, event := quorum.Drive(ctx, s.Client, routes, s.asker(&g.readPlan))
+	defer driver.Close()
+	lookUpHolders := sync.OnceFunc(func() {
+		driver.Meanwhile(func(ctx context.Context) func() { // another relay's page may need no votes
+			holders := s.HoldersOf(ctx, s.home)
+			return func() { g.holders = append(lease.Set{}, holders...) }
+		})
+	})
+	for inTime := true; inTime; {
+		event.Link = unhurried(ctx, event.Link)
+		// Nobody is late whose request is in our own queue, and a hedge would only lengthen that.
+		queue := s.Endpoint.QueueFor(transport.Search)
+		event.Link.Typical, event.Link.Late = event.Link.Typical+queue, event.Link.Late+queue
+		actions, got := g.step(event)
+		if got != nil {
+			if s.noteRumours(g); got.relayed {
+				s.relayed.noteHolders(s.home, g.Holders())
+			}
+			noteRead(ctx, g, got)
+			return *got
+		}
+		if first && g.Unable(func(p wire.Page) bool { return p.Partial }) >= ring.Quorum {
+			s.tell(homeTroubled)
+		}
+		if first && !s.crowded && event.Route != nil && isSwamped(*event.Route) {
+			s.tell(homeSwamped)
+		}
+		if g.lacksHolders() {
+			lookUpHolders()
+		}
+		event, inTime = driver.Do(actions)
+	}
+	if g.takeUncounted(); g.advised {
+		g.takeUnproven()
+	}
+	failure := *g.failure()
+	for _, page := range g.ranked(g.Answers()) {
+		failure.marks = append(failure.marks, page.Body.Marks...)
+	}
+	return failure
+}
+
+func isSwamped(route overlay.Route) bool {
+	return wire.DecodeNote[wire.Advice](route.Note).Crowd >= hot.SwampedAbove
+}
+
+// caller returns the call that fetches a page.
+func (s *scan) caller(plan *readPlan) quorum.Ask[wire.Page] {
+	return func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Page], error) {
+		method, read := to.Role.Method(), plan.read
+		if to.Role == wire.AsReplica {
+			read.Spare = plan.isSpare(to)
+			method.Spared = !to.Repeat && plan.senders.Count > 1 && (read.Spare || !plan.sparing)
+		} else {
+			method.ReplyBytes, method.Token = RelayedBytes, new(s.Overlay.TokenOf(to.Peer))
+		}
+		if read.Role = to.Role; to.Records {
+			method.ReplyBytes += plan.replyBytes
+		} else {
+			read.Brief, read.Have = true, nil
+			method.ReplyBytes += plan.briefBytes
+		}
+		// Padding saves a round trip, but is most of a request. In our own queue it would make the next relay seem late too.
+		if to.Role != wire.AsReplica && s.Endpoint.PressedFor(method.Class) {
+			method.ReplyBytes = 0
+		}
+		read.TimeMS = s.Verifier.Now().UnixMilli()
+		return method.Call(ctx, s.Endpoint, to.Peer, wire.Request[wire.Read]{Named: to.Named, Body: read})
+	}
+}
+
+// asker returns what gets a page, by a call or a letter, and verifies it.
+func (s *scan) asker(plan *readPlan) quorum.Ask[wire.Page] {
+	call, read := s.caller(plan), &plan.read
+	return func(ctx context.Context, to quorum.Target) (reply wire.Reply[wire.Page], err error) {
+		if to.ByLetter {
+			reply, err = plan.ahead.Page(ctx, to, call)
+		} else {
+			reply, err = call(ctx, to)
+		}
+		// Checking the pages of dozens of shards after the deadline would make the answer late.
+		if err = cmp.Or(err, ctx.Err()); err != nil || !reply.Serving {
+			return reply, err
+		}
+		page := &reply.Body
+		if time.Duration(page.AgeMS)*time.Millisecond > hot.MaxAge {
+			return wire.Reply[wire.Page]{}, errStale
+		}
+		if to.Role == wire.AsReplica {
+			err = s.pool.verify(ctx, page)
+		} else {
+			err = plan.offered.takeRelayed(ctx, page)
+		}
+		if err != nil {
+			if !errors.Is(err, posting.ErrFuture) && ctx.Err() == nil {
+				s.Overlay.Distrust(to.ID)
+			}
+			return wire.Reply[wire.Page]{}, err
+		}
+		page.Handovers = slices.DeleteFunc(page.Handovers, func(h shard.Handover) bool { return !read.Shard.Allows(h) })
+		return reply, nil
+	}
+}

@@ -1,0 +1,53 @@
+package search
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+)
+
+// ErrDeleteUnknown is the error of a look for a delete that no quorum answered.
+var ErrDeleteUnknown = api.Errorf(api.ErrUnavailable, "too few replicas answer to tell whether the post was deleted")
+
+// FindInTurn is Find for one of many looks that are made at once, which together must not flood the link.
+func (r *Reader) FindInTurn(ctx context.Context, home shard.Shard, id posting.ID) (found *posting.Record, sure bool) {
+	r.streamPace().pay(ctx, 1, 1)
+	return r.Find(ctx, home, id)
+}
+
+// DeletedAt gives the posts of some moment that an author has deleted, some perhaps twice. It ends with an error if there may be more.
+// unit is the coarsest for api.SameMoment.
+func (r *Reader) DeletedAt(
+	ctx context.Context, author posting.Key, at time.Time, unit time.Duration,
+) iter.Seq2[posting.ID, error] {
+	start := at.Truncate(unit)
+	low := posting.FirstAt(posting.OrderAt(start))
+	top := posting.LastAt(posting.OrderAt(start.Add(unit - time.Microsecond)))
+	isItsTombstone := func(v version) bool {
+		return v.Author == author && v.Kind == posting.Tombstone && api.SameMoment(v.ID.Time(), at, unit)
+	}
+	return func(yield func(posting.ID, error) bool) {
+		for high := top; ; {
+			r.streamPace().pay(ctx, ring.Quorum, api.MaxLimit) // an import makes dozens of these at once
+			p, f := r.readAuthor(ctx, author, &quest{low: low, high: high}, true)
+			for _, tombstone := range p.versions(low, isItsTombstone) {
+				if !yield(tombstone.ID, nil) {
+					return
+				}
+			}
+			if !f.sure() {
+				yield(posting.ID{}, ErrDeleteUnknown)
+				return
+			}
+			if f.floor.Compare(low) <= 0 {
+				return
+			}
+			high, _ = f.floor.Previous()
+		}
+	}
+}

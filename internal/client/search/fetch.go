@@ -1,0 +1,91 @@
+package search
+
+import (
+	"context"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/hot"
+)
+
+// knownAuthors is how many cards a reader remembers. A thread has few authors.
+const knownAuthors = 256
+
+// Post returns an answer with the post that has this ID, unless it is deleted or was never made.
+// The ID leads to the author's card, and that to the author's shard.
+func (r *Reader) Post(ctx context.Context, id posting.ID) (api.Answer[api.Post], error) {
+	start, answer := time.Now(), api.Answer[api.Post]{Results: []api.Post{}}
+	within, cancel := r.inTime(ctx, Deadline)
+	defer cancel()
+	read := func(term shard.Term, id posting.ID) *posting.Record {
+		found, covered := r.find(within, term.Shard, id)
+		answer.Shards, answer.Partial = append(answer.Shards, shardAnswer(term, covered)), !covered.whole()
+		return found
+	}
+	author, known := r.authors.Get(id.Author())
+	if !known {
+		if card := read(shard.CardOf(id.Author()), posting.CardID(id.Author())); card != nil && id.By(card.Author) {
+			author, known = card.Author, true
+			r.authors.Add(id.Author(), author)
+		}
+	}
+	if known {
+		if post := read(shard.From(author, shard.Posts), id); post != nil && post.Kind == posting.Post {
+			answer.Results = append(answer.Results, r.postOf(post))
+		}
+	}
+	for i, account := range answer.Shards {
+		if account.State == api.Missing { // any one replica's card will do
+			answer.Shards[i].Covered, answer.Partial = i+1 < len(answer.Shards) && answer.Shards[i+1].State != api.Missing, true
+		}
+	}
+	answer.TookMS = millisecondsSince(start)
+	return answer, ctx.Err()
+}
+
+// PostsBy returns a page of an author's posts from high down, muted or not, and where the next page
+// begins, if there is one. whole says that the page lacks nothing.
+func (r *Reader) PostsBy(ctx context.Context, author posting.Key, high posting.ID) (posts []*posting.Record, next *posting.ID, whole bool) {
+	q := quest{high: high}
+	_, f := r.readAuthor(ctx, author, &q, false)
+	posts, next = f.page(q)
+	return posts, next, f.whole() || f.sure() && next != nil
+}
+
+// readAuthor reads a page of an author's posts, as long a one as arrives, and sets the quest's want to that.
+func (r *Reader) readAuthor(ctx context.Context, author posting.Key, q *quest, proofs bool) (*pool, finding) {
+	home := shard.From(author, shard.Posts)
+	for step := (stride{}); ; {
+		q.want = step.size()
+		began := time.Now()
+		p, covered := r.readStride(ctx, home.Shard, *q, step, proofs)
+		f := findingOf(p, covered, *q)
+		f.shards = []api.ShardAnswer{shardAnswer(home, covered)}
+		step = step.after(f, time.Since(began), r.LinkGrace())
+		if step.size() >= q.want || ctx.Err() != nil || !r.mayBeTooLong(ctx, home.Shard, covered) {
+			return p, f
+		}
+	}
+}
+
+// readStride makes one try, without a filter, in a stride's time.
+func (r *Reader) readStride(ctx context.Context, at shard.Shard, q quest, step stride, proofs bool) (*pool, coverage) {
+	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
+	s := r.scanFor(at, r.newPool(at, everything, q.low, q.high), q)
+	s.slack, s.proofs, s.giveUp = hot.PageSlack, proofs, r.stuckAt(time.Now())
+	ctx, cancel := r.patiently(ctx, step)
+	defer cancel()
+	return s.pool, s.run(ctx)
+}
+
+// mayBeTooLong tells a page that did not fit the link from a shard without a quorum, which fails an empty page too.
+func (r *Reader) mayBeTooLong(ctx context.Context, home shard.Shard, failed coverage) bool {
+	return failed.responded || failed.listed && r.givesEmptyPage(ctx, home)
+}
+
+func (r *Reader) givesEmptyPage(ctx context.Context, home shard.Shard) bool {
+	_, sure := r.Find(ctx, home, posting.FirstAt(1))
+	return sure
+}

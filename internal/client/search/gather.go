@@ -1,0 +1,151 @@
+package search
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/proto/quorum"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// A read of one page of one shard has pure parts, and one that does I/O:
+//
+//	quorum.Tally   whose answers count
+//	readplan.go    whom it asks at first, and how long each flaw in a page is worth a wait
+//	merge.go       the page that those answers make, and its flaw
+//	relayed.go     which relays it asks, and whether one's page is proven
+//	hedges.go      whom else it asks, and when
+//	gather.go      the step from an event to calls or a page
+//	ask.go         the calls, and the loop that drives it
+
+type (
+	pageEvent  = quorum.Event[wire.Page]
+	pageAnswer = quorum.Answer[wire.Page]
+	pagePeer   = quorum.Respondent[wire.Page]
+)
+
+// gather is the state of one read. The records that its answers bring are verified before it sees them.
+// Only a holder's word shows that one was admitted, so it is no result until a holder lists it.
+type gather struct {
+	quorum.Canvass[wire.Page]
+	readPlan
+	pool    *pool
+	counsel counsel
+	// received is all that holders have listed, even in pages that a later one has replaced.
+	received wire.Refs
+	// admitted are the holders whose latest pages are all in the pool.
+	admitted []peerid.ID
+	// expected are the holders whose letters have been waited for.
+	expected []peerid.ID
+
+	// direct is set once the replicas are to be asked, and followed counts the routes whose replicas have been.
+	direct   bool
+	followed int
+	// quorate is when a quorum had first answered, and askedForRecords when one of it was last asked again.
+	quorate, askedForRecords time.Time
+	// servedBy is the relay whose page ended the read.
+	servedBy peerid.ID
+	// onTime are the contacts whose clocks bear out the reader's time.
+	onTime []peerid.ID
+	// laterClocks counts those whose clocks are ahead of it, and lag is the most that any is.
+	laterClocks int
+	lag         time.Duration
+	// leads are how far each contact's clock is ahead.
+	leads []time.Duration
+}
+
+func newGather(plan readPlan, p *pool) *gather {
+	g := &gather{readPlan: plan, pool: p}
+	g.AllSeven = plan.hurried
+	g.Records, g.counsel.spare = g.sendsRecords, slices.Concat(plan.given, plan.rumoured)
+	return g
+}
+
+// step takes in an event. It returns what to do next, or else the page with which the read ends.
+func (g *gather) step(e pageEvent) (quorum.Actions, *gathered) {
+	if g.Step(e); e.Route != nil && g.advised {
+		g.counsel.note(*e.Route, len(g.Routes()) == 1, g.relaysWithin)
+	}
+	if e.Route != nil && !e.Route.Local {
+		g.noteClock(*e.Route)
+	}
+	if e.Result != nil && e.Result.To.Role == wire.AsReplica {
+		g.received = append(g.received, e.Result.Reply.Body.Listed...)
+		g.admitted = slices.DeleteFunc(g.admitted, func(id peerid.ID) bool { return id == e.Result.To.ID })
+	}
+	for _, a := range g.OfHolders() {
+		if !slices.Contains(g.admitted, a.From) && g.pool.admit(a.Body.Listed, g.read.Low, g.read.High, g.read.Doubted) {
+			g.admitted = append(g.admitted, a.From)
+		}
+	}
+	got := g.merge()
+	if got.flaw == flawless {
+		return quorum.Actions{}, &got
+	}
+	if got.flaw < noQuorum && g.quorate.IsZero() {
+		g.quorate = g.Now
+	}
+	for _, h := range hedges {
+		if h.due(g, got) {
+			h.fire(g, got)
+		}
+	}
+	switch {
+	case got.usable() && (!g.mayImprove(got) || g.Due(g.settlesAt(got))):
+		return quorum.Actions{}, &got
+	case len(g.given) > 0 && !g.Waiting() && !g.lacksHolders():
+		return quorum.Actions{}, g.failure()
+	}
+	actions := g.Actions()
+	if g.ahead != nil {
+		g.expectLetters(actions.Calls)
+	}
+	return actions, nil
+}
+
+// mayImprove reports whether anybody who could mend a page's flaw has yet to answer.
+func (g *gather) mayImprove(got gathered) bool {
+	return g.Waiting() || got.flaw == unconfirmed && (g.LookingUp() || g.lacksHolders())
+}
+
+// settlesAt is when a page with a flaw will do.
+func (g *gather) settlesAt(got gathered) time.Time {
+	at := g.quorate.Add(g.patience(got))
+	if got.flaw >= short {
+		at = later(at, g.askedForRecords.Add(slow(g.Link)))
+	}
+	if g.isBare(got) { // or a liar could cut the wait short with a milder flaw
+		at = later(at, g.fourthDue())
+	}
+	if got.flaw == unconfirmed && !g.flagged { // a flag is worth a longer wait, but the shard's children need time too
+		at = later(at, later(g.fourthDue(), g.FollowedAt().Add(stuckAfter/3)))
+	}
+	return at
+}
+
+// fourthDue is when a fourth page is given up. Standbys and late letters may need a second round trip.
+func (g *gather) fourthDue() time.Time {
+	return g.FollowedAt().Add(2 * g.TimeToAnswer())
+}
+
+// failure is the outcome of a read that has no page.
+func (g *gather) failure() *gathered {
+	return &gathered{flaw: noQuorum, responders: respondersOf(g.Answers())}
+}
+
+// takeUncounted adds what any peer has sent, for an answer that is flagged anyway. It leaves the posts that are
+// not yet due, since enough of those would make it whole.
+func (g *gather) takeUncounted() {
+	for _, a := range g.Heard() {
+		if !a.Relay {
+			g.pool.admit(a.Body.Listed, g.read.Low, lower(g.read.High, posting.LastAt(g.dueUpTo())), g.read.Doubted)
+		}
+	}
+}
+
+// refusals counts the peers that have been too busy to send records.
+func (g *gather) refusals() int {
+	return quorum.Count(g.Respondents(), func(p *pagePeer) bool { return p.Refused })
+}

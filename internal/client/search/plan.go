@@ -1,0 +1,207 @@
+package search
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/data/text"
+)
+
+// Me is whoever searches.
+type Me struct {
+	// Key is what from:me and to:me stand for. It is called only if a query has one.
+	Key func() (posting.Key, error)
+	// Hides reports whether an author is muted.
+	Hides func(posting.Key) bool
+	// Alias, if set, returns a label that means the same as one in a query.
+	Alias func(label string) string
+}
+
+// plan is a search whose authors have become keys.
+type plan struct {
+	find finder
+	// names are the accounts of the usernames' shards. If any is missing, so may be an author.
+	names []api.ShardAnswer
+	sure  bool
+	// named are the keys that usernames and from:me stand for, and unborne the usernames that nobody has.
+	named   []posting.Key
+	unborne []string
+	// mentioned are the key that to:me stands for, and the former ones under which posts are still shown.
+	mentioned []posting.Key
+}
+
+func parseSearch(query string, me Me) (text.Search, error) {
+	search, err := text.ParseAliased(query, me.Alias)
+	if err != nil {
+		return nil, api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	return search, nil
+}
+
+// plan refuses a search for a name that nobody has.
+func (r *Reader) plan(ctx context.Context, search text.Search, me Me) (plan, error) {
+	p, err := r.replan(ctx, search, me, plan{}, nil)
+	if err == nil && len(p.unborne) > 0 {
+		err = api.Errorf(api.ErrInvalid, "nobody is called @%s", p.unborne[0])
+	}
+	return p, err
+}
+
+func nobody(posting.Key) bool { return false }
+
+// replan does not. It also finds the deletes of the authors who are shown, and whom a name no longer lets in:
+// some that were named before, and any that it now excludes.
+func (r *Reader) replan(
+	ctx context.Context, search text.Search, me Me, last plan, shown []*posting.Record,
+) (plan, error) {
+	unshown := func(key posting.Key) bool {
+		return !slices.ContainsFunc(shown, func(post *posting.Record) bool { return post.Author == key })
+	}
+	p := plan{sure: true, named: without(last.named, unshown)}
+	bearers, err := r.bearersOf(ctx, search, &p)
+	if err != nil {
+		return p, err
+	}
+	var parts []finder
+	for _, a := range search {
+		if a.MentionsMe() {
+			key, err := me.Key()
+			if err != nil {
+				return p, err
+			}
+			parts = append(parts, r.formerMentions(&p, a.Query, key, last.mentioned, shown)...)
+			a.Query = a.For(key)
+		}
+		except, err := keysOf(a.Except, bearers, me)
+		if err != nil {
+			return p, err
+		}
+		authors, err := r.authorsOf(a, except, bearers, me)
+		switch {
+		case err != nil:
+			return p, err
+		case slices.ContainsFunc(a.Except.Names, func(name string) bool { _, known := bearers[name]; return !known }):
+			parts = append(parts, unasked(a.Query, false)) // any author may bear it
+		case !a.HasAuthors():
+			parts = append(parts, r.anyoneBut(a.Query, except, me))
+		case len(authors) > 0:
+			parts = append(parts, r.among(a.Query, authors, me.Hides))
+		default:
+			parts = append(parts, unasked(a.Query, p.sure))
+		}
+		if hasNames(a) {
+			p.named = append(p.named, without(authors, func(key posting.Key) bool { return slices.Contains(p.named, key) })...)
+			gone := without(except, unshown)
+			if a.HasAuthors() {
+				gone = without(last.named, func(key posting.Key) bool { return unshown(key) || slices.Contains(authors, key) })
+			}
+			if len(gone) > 0 {
+				parts = append(parts, onlyDeletes(r.among(a.Query, gone, nobody)))
+			}
+		}
+	}
+	p.find = union(parts, whole)
+	return p, nil
+}
+
+// anyoneBut has the replicas leave out as many of some authors as the query can name, and hides the others.
+func (r *Reader) anyoneBut(query *text.Query, except []posting.Key, me Me) finder {
+	query = text.Without(query, except)
+	hidden := func(key posting.Key) bool { return slices.Contains(except, key) || me.Hides(key) }
+	return r.oneQuery(shard.MatchQuery(query), query, hidden)
+}
+
+// canChange reports whether an alternative can come to match other posts.
+func canChange(a text.Alternative) bool { return hasNames(a) || a.MentionsMe() }
+
+// hasNames reports whether an alternative's authors can change.
+func hasNames(a text.Alternative) bool {
+	return slices.ContainsFunc(a.Lists(), func(list text.Authors) bool { return list.Me || len(list.Names) > 0 })
+}
+
+func onlyDeletes(find finder) finder {
+	return func(ctx context.Context, q quest) finding {
+		f := find(ctx, q)
+		f.results = nil
+		return f
+	}
+}
+
+// unasked stands for a query with no author to ask about: surely none fits it, or none could be found out.
+func unasked(query *text.Query, sure bool) finder {
+	return func(_ context.Context, q quest) finding {
+		f := finding{floor: q.low, progressed: sure, finished: sure, shards: unreadSpellings(query)}
+		for _, term := range shard.MatchQuery(query).Terms() {
+			f.shards = append(f.shards, skipped(term))
+		}
+		return f
+	}
+}
+
+// run finds posts, and accounts for the usernames too.
+func (p plan) run(ctx context.Context, q quest) finding {
+	f := p.find(ctx, q)
+	f.shards, f.doubtful = slices.Concat(f.shards, p.names), f.doubtful || !p.sure
+	for i := range f.shards {
+		// A shard that was covered in one part does not make up for what another lacks.
+		f.shards[i].Covered = f.shards[i].Covered && f.sure()
+	}
+	return f
+}
+
+// bearersOf returns the keys that have each of a search's usernames. Usernames are not unique, and nothing says which bearer is the real one.
+// A name whose shard is missing has no entry, since its list may lack a bearer or have a former one.
+func (r *Reader) bearersOf(ctx context.Context, search text.Search, p *plan) (map[string][]posting.Key, error) {
+	var names []string
+	for _, a := range search {
+		for _, authors := range a.Lists() {
+			names = append(names, authors.Names...)
+		}
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	found := make([]finding, len(names))
+	var work sync.WaitGroup
+	for i, name := range names {
+		work.Go(func() { found[i] = r.findBearers(ctx, name) })
+	}
+	work.Wait()
+
+	bearers := map[string][]posting.Key{}
+	for i, f := range found {
+		p.names, p.sure = append(p.names, f.shards...), p.sure && f.whole()
+		switch {
+		case len(f.results) > api.MaxLimit:
+			return nil, api.Errorf(api.ErrInvalid, "more than %d people are called @%s: find the right one among people, and use from:KEY", api.MaxLimit, names[i])
+		case !f.whole():
+			continue
+		case len(f.results) == 0:
+			p.unborne = append(p.unborne, names[i])
+		}
+		bearers[names[i]] = nil
+		for _, profile := range f.results {
+			bearers[names[i]] = append(bearers[names[i]], profile.Author)
+		}
+	}
+	return bearers, nil
+}
+
+func (r *Reader) findBearers(ctx context.Context, name string) finding {
+	term, q := shard.Username(name), quest{high: shard.Top(), want: api.MaxLimit + 1}
+	matcher, _ := shard.Filter{Mode: shard.Named, Text: name}.Compile() // this mode always compiles
+	p := r.newPool(term.Shard, matcher, q.low, q.high)
+	p.upgrade = r.newestSeen
+	s := r.scanFor(term.Shard, p, q)
+	s.giveUp = r.stuckAt(time.Now())
+	s.lookUpFirstPage(ctx)
+	covered := s.run(ctx)
+	covered.doubtful = !r.addUnlisted(ctx, p, covered.floor) || covered.doubtful
+	f := findingOf(p, covered, q)
+	f.shards = []api.ShardAnswer{shardAnswer(term, covered)}
+	return f
+}

@@ -1,0 +1,283 @@
+package search
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/hot"
+)
+
+// progress is the state of a scan between two bounds.
+type progress struct {
+	*scan
+	coverage
+	frontier
+	high posting.ID
+	// lagging says that our time is behind the network's, so that due posts look too new to be.
+	lagging bool
+	yields  map[shard.Range]yield
+
+	reads                              sync.WaitGroup
+	done                               chan reading
+	running, pages, scanned, allowance int
+	// beforeHome counts the expected lanes that are to be heard first. They mostly fill a page that proves itself, and then the home is spared.
+	beforeHome int
+}
+
+// coverFrom reads the sources with the highest unread IDs until enough results lie above them all.
+// It begins with the home, unless other shards are given.
+func (s *scan) coverFrom(ctx context.Context, low, high posting.ID, shards ...shard.Shard) coverage {
+	p := &progress{
+		scan: s, coverage: coverage{asOf: time.Now(), marks: markers{}},
+		frontier: frontier{low: low, seen: map[shard.Shard]bool{}, only: s.doubted},
+		high:     high, done: make(chan reading, maxReads), allowance: readsPerScan, yields: map[shard.Range]yield{},
+	}
+	if p.open(shards, high); len(shards) == 0 {
+		p.sources = []*source{{shard: s.home, high: high, first: true}}
+	}
+	p.future = s.relaying || s.proofs
+	defer p.reads.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if len(s.given) > 0 {
+		s.routes, p.allowance = nil, 1
+	}
+	p.skipHome(ctx)
+	if s.relaying {
+		p.readOwnCopy(ctx)
+	}
+	if p.expect(s.lanes); len(s.lanes) > 0 {
+		p.beforeHome = min(len(p.sources)-1, fewLanes-1)
+	}
+	told := s.hints.get(s.home.Home).told
+	var patience <-chan time.Time
+	for !p.isFinished() && len(p.sources) <= maxSources && p.startReads(ctx) {
+		if p.isCurrent() && patience == nil {
+			patience = time.After(s.graceForLanes())
+		}
+		select {
+		case got := <-p.done:
+			if !p.take(got) {
+				p.settle()
+				return p.coverage
+			}
+		case <-told:
+			// Lanes on one contact's word are only read sooner than the home would have them be.
+			if lanes := s.hints.get(s.home.Home).lanes; !s.proofs && p.awaitsHome() {
+				p.expect(lanes[:min(len(lanes), hot.MaxOutlineLanes)])
+			}
+			told = nil
+		case <-patience:
+			if p.settle(); p.finished {
+				return p.coverage
+			}
+			patience = nil
+		}
+	}
+	p.settle()
+	return p.coverage
+}
+
+// graceForLanes is how long a page that proves itself waits for more. A reader leaves out only the lanes that are late.
+func (s *scan) graceForLanes() time.Duration {
+	if s.relaying {
+		return s.Endpoint.TypicalRTT()
+	}
+	return s.Endpoint.LateRTT() - s.Endpoint.TypicalRTT()
+}
+
+// skipHome takes the outline of a swamped home in place of its page, as far as that goes.
+func (p *progress) skipHome(ctx context.Context) {
+	if told := p.hints.get(p.home.Home); len(p.given) > 0 || p.proofs || told.relayed || !told.swamped {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.Endpoint.LateRTT())
+	defer cancel()
+	async.Receive(ctx, p.hints.get(p.home.Home).witnessed)
+	o, ok := p.hints.get(p.home.Home).outline(p.home)
+	if !ok || o.Vacant > p.high.Order() {
+		return
+	}
+	ahead := frontier{low: p.low, sources: slices.Clone(p.sources), seen: map[shard.Shard]bool{}}
+	lagged := ahead.advance(reading{from: p.sources[0], gathered: gathered{floor: posting.FirstAt(o.Vacant), handovers: o.Lanes}}, p.Verifier.Now())
+	if len(ahead.sources) > 0 {
+		p.frontier = ahead
+		noteSkippedHome(ctx)
+		p.noteAge(o.AsOf, lagged)
+	}
+}
+
+// expect adds the lanes in which the newest records probably are.
+func (p *progress) expect(lanes []shard.Handover) {
+	now := p.Verifier.Now()
+	covering := shard.Covering(lanes, min(p.high.Order(), posting.OrderAt(now)))
+	if len(covering) > 0 && covering[0].LaneBits > 0 && p.home.Allows(covering[0]) {
+		p.noteAge(time.Now(), p.follow(p.home, p.high, covering[:1], now))
+	}
+}
+
+func (p *progress) noteAge(asOf time.Time, lagged bool) {
+	if p.asOf = earlier(p.asOf, asOf); lagged {
+		p.asOf = earlier(p.asOf, time.Now().Add(-laneLag-posting.ClockSlack-time.Second))
+	}
+}
+
+// isFinished brings the coverage up to date.
+func (p *progress) isFinished() bool {
+	// A match has all of the query's terms, so none is older than the newest of them.
+	if oldest, asOf := p.hints.oldestMatch(p.pool.matcher.Terms()); p.responded {
+		if i := slices.IndexFunc(p.sources, func(s *source) bool { return s.high.Compare(oldest) < 0 }); i >= 0 {
+			p.sources = p.sources[:i]
+			p.noteAge(asOf, false)
+		}
+	}
+	floor, more := p.frontier.floor()
+	p.coverage.floor, p.progressed = floor, floor.Compare(p.high) <= 0 && p.responded
+	p.unread = p.sources
+	results := p.pool.results(p.low)
+	full := len(results) >= p.want && results[p.want-1].ID.Compare(floor) >= 0
+	p.finished = p.responded && (!more || full || p.progressed && p.suffices(floor))
+	return p.finished
+}
+
+// provenFloor returns the end of a page that is filled by posts too new for any among them to be due.
+func (p *progress) provenFloor() (floor posting.ID, ok bool) {
+	if p.proofs || p.lagging || p.home.Content() != shard.Posts || !p.responded {
+		return floor, false
+	}
+	newest := p.pool.results(posting.FirstAt(posting.OrderAt(p.Verifier.Now().Add(-hot.NotYetDue)) + 1))
+	if len(newest) < p.least() {
+		return floor, false
+	}
+	return newest[min(len(newest), p.want)-1].ID, true
+}
+
+// isCurrent reports whether the scan has such a page, and may stop at it. A root's must also have a post of the
+// last tick: those that a home took before it had lanes prove themselves for 5 s, and would freeze the whole tree.
+func (p *progress) isCurrent() bool {
+	if _, proven := p.provenFloor(); !proven || !p.relaying || p.lanesRead() > 0 {
+		return proven
+	}
+	return len(p.pool.results(posting.FirstAt(posting.OrderAt(p.Verifier.Now().Add(-hot.Tick))))) > 0
+}
+
+// settle makes do with such a page, so that one slow lane, or the home, holds up nobody.
+func (p *progress) settle() {
+	if floor, ok := p.provenFloor(); ok && !p.whole() {
+		p.coverage.floor, p.asOf = floor, hot.BeforeAnyFrom(floor, time.Now(), p.Verifier.Now())
+		p.progressed, p.finished, p.doubtful = true, true, false
+	}
+}
+
+// startReads reports whether any are under way.
+func (p *progress) startReads(ctx context.Context) bool {
+	if len(p.sources) == 0 {
+		return false
+	}
+	if p.isCurrent() && (p.sources[0].shard.LaneBits > 0 || p.sources[0].first && !p.sources[0].reading) {
+		return p.running > 0 // another wave of lanes would not be waited for
+	}
+	results := p.pool.results(p.low)
+	width, next := p.width(len(results)), p.sources[0]
+	last := p.responded && !p.relaying && next.shard.LaneBits == 0 && p.isLastWave(ctx)
+	if last && len(p.pool.matcher.Terms()) > 1 {
+		width = min(max(2*width, LastWaveReads), maxReads, len(p.sources))
+	} else if last {
+		width = max(width, 2) // the first may hold less than a page
+	}
+	if (last || width > fewLanes && len(p.sources) > fewLanes) && next.shard.LaneBits == 0 && p.scanned > 0 {
+		if !p.hints.swamped(p.pool.matcher.Terms()) {
+			p.tell(runsDeep)
+		}
+		if pace := float64(min(p.high.Order(), posting.OrderAt(p.Verifier.Now()))-p.sources[0].high.Order()) / float64(p.scanned); !p.hints.leads(p.home.Home, pace) {
+			width = 1
+		}
+	}
+	running := p.running
+	if p.sources[0].first {
+		running -= btoi(p.sources[0].reading) // lanes that are expected do not wait for it
+	}
+	for _, src := range p.sources {
+		if p.running == maxReads || p.allowance == 0 || len(results) >= p.want && src.high.Compare(results[p.want-1].ID) < 0 && p.running > 0 {
+			break
+		}
+		if src.reading || src.first && p.beforeHome > 0 {
+			continue
+		}
+		if running >= width && !p.joinsWave(src, results) || p.ration != nil && !p.ration() {
+			break
+		}
+		src.reading, p.running, p.allowance, running = true, p.running+1, p.allowance-1, running+btoi(!src.first)
+		few := width <= fewLanes || src.shard.LaneBits > 0 && width <= someLanes/2
+		padded := few && running <= 2*someLanes || last && width <= LastWaveReads
+		g := newGather(p.planRead(unhurried(ctx, p.Link()), src, p.lowFor(src, results), len(results), padded), p.pool)
+		g.flagged = p.doubtful
+		p.reads.Go(func() { p.done <- reading{src, p.drive(ctx, g, src.first), g} })
+	}
+	return p.running > 0
+}
+
+// take reports false if a shard could not be read.
+func (p *progress) take(got reading) bool {
+	p.running, p.beforeHome = p.running-1, p.beforeHome-1
+	if got.from.first {
+		p.advised = got.by.relaysKnown()
+		p.relayCount = int(got.by.counsel.reach.Share() * float64(got.by.Link.Members))
+		p.metBusy = got.by.refusals() > 0
+	}
+	p.listed = p.listed || len(got.by.received)+len(got.marks) > 0
+	if !p.responded || got.from.first && got.usable() {
+		p.responders = got.responders
+	}
+	if !got.usable() {
+		p.unweighed = got.marks
+		return false
+	}
+	p.tell(homeResponded)
+	p.responded, p.scanned, p.doubtful = true, p.scanned+got.scanned, p.doubtful || got.doubtful
+	if p.unstuck != nil && !p.doubtful {
+		p.unstuck()
+	}
+	p.marks.add(got.from.shard, got.marks)
+	p.hear(got.testimony)
+	p.unmarked = append(p.unmarked, got.unmarked...)
+	p.lagging = p.lagging || got.lagging
+	p.pages++
+	p.noteYield(got)
+	p.noteAge(got.asOf, p.advance(got, p.Verifier.Now()))
+	return true
+}
+
+// width is how many shards it will probably take to fill the page, at the rate of matches so far.
+func (p *progress) width(found int) int {
+	// A child is about half as large as a home, and those of earlier releases are far smaller.
+	child := max(p.scanned/(p.pages+1), smallChild)
+	needed := float64(max(p.want-found, 0)*p.scanned) / atLeast(found) / float64(child)
+	least := 1
+	for _, next := range p.sources[:min(len(p.sources), 2)] {
+		if lanes := 1 << next.shard.LaneBits; lanes > 1 && p.lanesAtOnce > 0 {
+			return p.lanesAtOnce
+		} else if lanes == someLanes {
+			least = someLanes / 2
+		} else if lanes > 1 {
+			least = max(least, fewLanes)
+		}
+	}
+	return min(max(int(math.Ceil(1.5*needed)), least), maxReads)
+}
+
+// atLeast takes a count to be on the low side of what chance allows, since a second wave costs two round trips.
+func atLeast(found int) float64 { return max(float64(found)-math.Sqrt(float64(found)), 0.25) }
+
+func btoi(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

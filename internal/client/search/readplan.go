@@ -1,0 +1,165 @@
+package search
+
+import (
+	"math"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/lease"
+	"github.com/murmur-search/murmur/internal/hot"
+	"github.com/murmur-search/murmur/internal/proto/ahead"
+	"github.com/murmur-search/murmur/internal/proto/quorum"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+const (
+	// ExtraRefs is the most references that a page adds for posts that others may lack.
+	ExtraRefs = 10
+	// MaxLimit is the most results that one read asks for.
+	MaxLimit = 120
+
+	// A search is two round trips, so the slowest are those of readers on slow links. From a typical
+	// round trip of hurriedLink they have no time for a third, and spend bytes instead.
+	hurriedLink = 110 * time.Millisecond
+)
+
+// readPlan is what is decided before a read begins.
+type readPlan struct {
+	read wire.Read
+	// markers are those of the marks whose proofs it asks for.
+	markers markers
+	// wanted is the number of results that make the page a full one.
+	wanted  int
+	senders wire.Senders
+	// sparing lets the second sender of a busy shard keep to references, unless it has upload to spare.
+	sparing bool
+	// hurried spends bytes to save time: the standbys are asked at once, and contacts may start the read.
+	hurried bool
+	// flagged says that the answer will be, whatever this read finds.
+	flagged bool
+	// ahead, if set, is the read that they have been asked to start.
+	ahead *ahead.Read
+	// replyBytes is the page that a request for records is padded to earn, and briefBytes that of any other.
+	replyBytes, briefBytes int
+
+	// advised lets contacts send the read to relays, and relaysWithin draws some from our own tables.
+	advised      bool
+	relaysWithin func(wire.Reach) []peerid.Peer
+	// rumoured relays are asked before any contact has advised them. If some are given, nobody else is.
+	rumoured, given []peerid.Peer
+	// holders are those that another lookup has confirmed, whose word need not wait for this read's routes.
+	// If there are none and the routes name none, such a lookup sets them later.
+	holders lease.Set
+	// offered has the records of the relays' pages.
+	offered *pool
+
+	// The network's clock showed networkAt at plannedAt. Only the time since then counts, as our wall clock may be set meanwhile.
+	plannedAt, networkAt time.Time
+}
+
+// planRead plans the read of a source down to low when some results have been found.
+func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, found int, padded bool) readPlan {
+	p := readPlan{wanted: min(s.want, MaxLimit-s.slack), plannedAt: time.Now(), networkAt: s.Verifier.Now()}
+	p.markers = s.markers
+	p.senders = wire.Senders{Count: 2, Turn: uint8(s.Rand.IntN(ring.Replicas))}
+	lanes := 1 << src.shard.LaneBits
+	if lanes > 1 && lanes <= someLanes && found == 0 {
+		p.wanted = (p.wanted + 1) / 2 // the few lanes share the page between them
+	}
+	if lanes > 1 && !src.again && !s.relaying {
+		p.wanted = min(p.wanted, laneShare(s.want, src.shard.LaneBits))
+	}
+	if !src.first && s.pool.hidden != nil {
+		// As many again may be hidden, so the reads double until they get past those.
+		hidden := s.pool.versions(s.pool.low, func(v version) bool { return v.matches && !v.result })
+		p.wanted = min(p.wanted+len(hidden), MaxLimit-s.slack)
+	}
+	have := without(s.have, func(r wire.Ref) bool { return r.Order() > src.high.Order() || !src.shard.Spans(r.Order()) })
+	p.read = wire.Read{
+		Shard: src.shard, Filter: s.pool.matcher.Filter, Low: low, High: src.high, Limit: uint8(p.wanted + s.slack), Handovers: math.MaxUint8,
+		Proofs: s.proofs, Doubted: src.mayHold(s.doubted), Relaying: s.relaying, Have: have[:min(len(have), 2*p.wanted)],
+		Admitting: s.admitting,
+	}
+	// A stretch that was begun must be ranked to its end. Any other can end where its page does.
+	p.read.Fitting = !s.pool.matcher.Past.IsZero()
+	if src.first {
+		// A long list's home first names only one wave of shards, so that even a page of references fits a packet.
+		p.read.Handovers = maxReads
+		s.planRelays(&p)
+	}
+
+	switch crowded := s.crowded || lanes > 1; {
+	case len(p.given) > 0:
+	case link.Strained || link.Thin || s.relaying:
+		p.senders.Count = 1
+	case crowded: // a long page, or one of many lanes, is too dear to be sent twice
+		twice := padded && lanes <= someLanes && s.want <= hot.UsualDepth
+		p.senders.Count = 1 + uint8(btoi(twice))
+		// Lanes cost a lookup more than a home, for which a slow link has no time.
+		p.hurried = twice && lanes > 1 && !s.proofs && link.Typical >= hurriedLink
+		p.sparing = twice && !p.hurried
+	case !padded: // of many shards read at once, one would be sure to need a second request
+		p.senders.Count = 3
+	default:
+		p.hurried = !s.proofs
+		p.senders.Count += uint8(btoi(src.first && link.Typical >= hurriedLink))
+	}
+	p.replyBytes, p.briefBytes = replySizes(p.read, len(s.pool.matcher.Terms()), src.first)
+	if !padded {
+		p.replyBytes = 0
+	} else if p.senders.Count > 2 && p.replyBytes > fewMatchesBytes {
+		p.replyBytes = max(p.replyBytes, longPageBytes)
+	}
+	return p
+}
+
+func (s *scan) planRelays(p *readPlan) {
+	if p.given, p.advised = s.given, s.relays; p.advised || len(p.given) > 0 {
+		p.read.Extra, p.offered, p.holders = ExtraRefs, s.anteroom(s.pool), s.relayed.lastHolders(s.home)
+	}
+	if p.advised {
+		p.relaysWithin, p.rumoured = s.relaysWithin, s.rumouredRelays()
+	}
+}
+
+// sendsRecords reports whether a replica is among the senders. Replicas are always asked in one order, so they take turns.
+func (p *readPlan) sendsRecords(to quorum.Target) bool {
+	return !to.Standby && p.senders.Has(to.Nth)
+}
+
+// isSpare reports whether a peer is asked for records only as such a second sender.
+func (p *readPlan) isSpare(to quorum.Target) bool {
+	first := wire.Senders{Count: 1, Turn: p.senders.Turn}
+	return p.sparing && to.Role == wire.AsReplica && to.Records && !to.Repeat && !first.Has(to.Nth)
+}
+
+// patience is how long after a quorum the others are given to mend a flaw in its page.
+func (g *gather) patience(got gathered) time.Duration {
+	typical := g.Link.Typical
+	if got.flaw == lapsed && got.doubters >= ring.Replicas {
+		return 0 // too few are left to make a quorum that is sure
+	}
+	return [...]time.Duration{
+		contested:   typical / 2, // the proofs take two round trips, and one more page may spare them
+		lapsed:      g.Link.Late,
+		short:       typical * 5 / 2,
+		unconfirmed: typical * 5 / 2,
+		doubted:     max(typical*5/2, minHedge),
+	}[got.flaw]
+}
+
+// slow is a round trip that is late even on the quickest network.
+func slow(link quorum.Link) time.Duration { return max(link.Late, minHedge) }
+
+func (g *gather) networkNow() time.Time { return g.networkAt.Add(g.Now.Sub(g.plannedAt)) }
+
+// dueUpTo returns the greatest order that a due post or tombstone can have.
+func (g *gather) dueUpTo() uint64 {
+	if g.read.Shard.Content() != shard.Posts {
+		return math.MaxUint64 - 1
+	}
+	return posting.OrderAt(g.networkNow().Add(-hot.NotYetDue))
+}

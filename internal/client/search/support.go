@@ -1,0 +1,119 @@
+package search
+
+import (
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
+	"github.com/murmur-search/murmur/internal/proto/quorum"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// One liar can bring a deleted post, and its accomplices need only keep quiet about the tombstone. So a page
+// speaks for a post by listing it, and never by having nothing against it.
+
+// support is what the pages of one shard say for due posts. Honest ones agree on those, so where they
+// differ either side may be lying, until a whole set's worth have answered.
+type support struct {
+	// divided says that less than a quorum list some post, which is worth a wait.
+	divided bool
+	testimony
+}
+
+// testimony has the posts that a quorum of some shard lists, and those that one of its pages lists at most.
+// Another shard may speak for those that are referred, but not for the lone.
+// Those that are confirmed have an honest holder's word.
+type testimony struct{ confirmed, listed, referred, lone []*posting.Record }
+
+func (t *testimony) hear(more testimony) {
+	t.confirmed = append(t.confirmed, more.confirmed...)
+	t.listed = append(t.listed, more.listed...)
+	t.referred = append(t.referred, more.referred...)
+	t.lone = append(t.lone, more.lone...)
+}
+
+// doubts reports whether a post may be a deleted one.
+func (t *testimony) doubts(r *posting.Record) bool {
+	return slices.Contains(t.lone, r) || slices.Contains(t.referred, r) && !slices.Contains(t.listed, r)
+}
+
+// supportOf weighs the pages behind a merged one. Honest holders drop a range that they have handed over at different
+// times. Liars can show a hand-over too, so that is no excuse by itself: a quorum of the child must list the post.
+func (g *gather) supportOf(pages []rankedPage, got *gathered) (s support) {
+	if g.read.Shard.Content() != shard.Posts {
+		return s
+	}
+	namesMore := func(route overlay.Route) bool { return min(len(route.Peers), ring.Replicas) > len(pages) }
+	wholeSet := !slices.ContainsFunc(g.Routes(), namesMore)
+	for _, r := range g.askedBetween(got.floor, lower(g.read.High, posting.LastAt(g.dueUpTo()))) {
+		n := quorum.Count(pages, func(p rankedPage) bool { return p.lists(r) })
+		if n >= g.NeedsToConfirm() {
+			s.confirmed = append(s.confirmed, r)
+		}
+		switch {
+		case n >= g.Needs():
+			s.listed = append(s.listed, r)
+		case wholeSet:
+		case !g.answersFor(r, len(pages)): // it may be on its way from the shard that has shown it
+		case n == g.Needs()-1: // as two liars beside one late replica would leave
+			s.divided = true
+		case len(shard.Covering(got.handovers, g.read.Shard.OrderOf(r.ID))) > 0:
+			s.divided, s.referred = true, append(s.referred, r)
+		default:
+			s.divided, s.lone = true, append(s.lone, r)
+		}
+	}
+	return s
+}
+
+// answersFor reports whether any of this shard's holders has listed a post, or marked it. A mark lapses once so
+// many pages lack the tombstone that one is honest, since a lane also marks the live posts that its rival has.
+func (g *gather) answersFor(r *posting.Record, pages int) bool {
+	isMarked := pages < ring.Confirming && slices.Contains(g.markers.of(r), g.read.Shard)
+	return isMarked || slices.Contains(g.received, refOf(r))
+}
+
+// weighTestimony ends a coverage above the first result that may be deleted, or doubts it if that leaves no full page.
+func (s *scan) weighTestimony(c *coverage) {
+	results := s.pool.results(c.floor)
+	switch i := slices.IndexFunc(results, c.doubts); {
+	case i >= s.least():
+		c.floor = results[i].ID.Next()
+	case i >= 0:
+		c.doubtful = true
+	}
+}
+
+// vouching returns the pages that list all of some results, and mark none.
+func vouching(pages []rankedPage, results []*posting.Record) []rankedPage {
+	return without(pages, func(p rankedPage) bool { return p.marksAny(results) || len(without(results, p.lists)) > 0 })
+}
+
+func (p rankedPage) lists(r *posting.Record) bool { return slices.Contains(p.Body.Listed, refOf(r)) }
+
+func (p rankedPage) marksAny(results []*posting.Record) bool {
+	return len(marked(results, p.Body.Marks)) > 0
+}
+
+// marked returns the results that some marks bear on.
+func marked(results []*posting.Record, marks []wire.Mark) []*posting.Record {
+	return without(results, func(r *posting.Record) bool { return !slices.Contains(marks, wire.MarkOf(r.ID)) })
+}
+
+// markers has the shards whose pages bear each mark.
+type markers map[wire.Mark][]shard.Shard
+
+func (m markers) add(by shard.Shard, marks []wire.Mark) {
+	for _, mark := range marks {
+		if !slices.Contains(m[mark], by) {
+			m[mark] = append(m[mark], by)
+		}
+	}
+}
+
+// of returns those that have marked a record and can hold it.
+func (m markers) of(r *posting.Record) []shard.Shard {
+	return without(m[wire.MarkOf(r.ID)], func(s shard.Shard) bool { return !s.Holds(r.ID) })
+}

@@ -1,0 +1,126 @@
+package posting
+
+import (
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/network"
+)
+
+// Signer makes one author's records for one network.
+type Signer struct {
+	Network [16]byte
+	Secret  ed25519.PrivateKey
+	// For is set if the author keeps the secret elsewhere, and Secret is a delegate's. The signer then
+	// signs only claims. Its other records have a blank signature, for the author to fill.
+	For *Principal
+
+	payload      []byte
+	labels       []string
+	usernameOnly bool
+}
+
+// Key is the author's public key.
+func (s Signer) Key() Key {
+	if s.For != nil {
+		return s.For.Key
+	}
+	return s.ownKey()
+}
+
+func (s Signer) ownKey() Key { return Key(s.Secret[ed25519.SeedSize:]) }
+
+// WithPayload returns a signer whose posts and profiles carry an app's bytes.
+func (s Signer) WithPayload(payload []byte) Signer {
+	s.payload = payload
+	return s
+}
+
+// UsernameOnly returns a signer whose profiles are as the first release made them.
+func (s Signer) UsernameOnly() Signer {
+	s.usernameOnly = true
+	return s
+}
+
+// Post signs a post. The salt keeps a deleted post's ID from confirming a guess at its text. It
+// derives from the secret, so that signing the same text and time again gives the same post.
+func (s Signer) Post(at time.Time, text string) (*Record, error) {
+	body := binary.BigEndian.AppendUint64(nil, OrderAt(at))
+	salt := hmac.New(sha256.New, s.Secret.Seed())
+	salt.Write(body)
+	salt.Write([]byte(text))
+	salt.Write(s.payload)
+	salt.Write([]byte(strings.Join(s.labels, labelSeparator)))
+	return s.sign(Post, s.payload, append(append(body, salt.Sum(nil)[:8]...), text...))
+}
+
+// Tombstone signs the deletion of one of the signer's posts.
+func (s Signer) Tombstone(id ID) (*Record, error) { return s.sign(Tombstone, nil, id[:]) }
+
+// Profile signs a version of the signer's profile.
+func (s Signer) Profile(version uint64, username, displayName, bio string) (*Record, error) {
+	body := binary.BigEndian.AppendUint64(nil, version)
+	for _, field := range []string{username, displayName} {
+		body = append(binary.BigEndian.AppendUint16(body, uint16(len(field))), field...)
+	}
+	return s.sign(Profile, s.payload, append(body, bio...))
+}
+
+// Claim signs the taking of a slot, so that nobody else can use up the author's allowance.
+func (s Signer) Claim(slot Slot, sum Sum) (*Record, error) {
+	id := SlotID(slot, sum)
+	return s.claim(id[:claimSize])
+}
+
+// ClaimSpare is Claim for a record that was saved before, and so counts towards no refusal.
+func (s Signer) ClaimSpare(slot Slot, sum Sum) (*Record, error) {
+	id := SlotID(slot, sum)
+	return s.claim(append(id[:claimSize], spareMark))
+}
+
+func (s Signer) claim(body []byte) (*Record, error) {
+	var permit []byte
+	if s.For != nil {
+		delegate := s.ownKey()
+		permit = append(delegate[:], s.For.Permit...)
+	}
+	return s.sign(Claim, permit, body)
+}
+
+func (s Signer) sign(kind Kind, extra, body []byte) (*Record, error) {
+	if len(extra) > MaxPayload {
+		return nil, fmt.Errorf("%w: a payload holds at most %d bytes", ErrMalformed, MaxPayload)
+	}
+	var nonce uint64
+	if s.For != nil {
+		nonce = s.For.Nonce
+	}
+	raw := header(kind, s.Key())
+	switch {
+	case kind == Post && len(s.labels) > 0:
+		raw = withLabels(withExtra(raw, nonce, extra), s.labels)
+	case nonce != 0 || len(extra) > 0 || kind == Profile && !s.usernameOnly:
+		raw = withExtra(raw, nonce, extra)
+	}
+	raw = append(raw, body...)
+	if s.For == nil || kind == Claim {
+		copy(raw, network.Sign(s.Secret, signedBytes(s.Network, raw)))
+	}
+	return Parse(raw)
+}
+
+// header begins a record, with a blank signature.
+func header(kind Kind, author Key) []byte {
+	return append(append(make([]byte, signatureSize, 256), byte(kind)), author[:]...)
+}
+
+// withExtra turns a header into that of format 2.
+func withExtra(header []byte, nonce uint64, extra []byte) []byte {
+	header[signatureSize] = header[signatureSize]&^formatBits | formatTwo
+	return append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(header, nonce), uint16(len(extra))), extra...)
+}

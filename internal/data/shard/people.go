@@ -1,0 +1,177 @@
+package shard
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/text"
+)
+
+// MaxPrefixChars is the longest prefix of a name with a shard. Longer ones filter that shard.
+const MaxPrefixChars = 8
+
+// Username returns the home of the profiles with exactly this folded name.
+func Username(name string) Term { return Term{"name:" + name, home(People, "name", []byte(name))} }
+
+// Prefix returns the home of the profiles whose folded usernames start with prefix and go on, and
+// of those with a name that has it, in its plain form, from the start of a word on.
+func Prefix(prefix string) Term {
+	prefix = firstChars(prefix, MaxPrefixChars)
+	return Term{"prefix:" + prefix, home(People, "prefix", []byte(prefix))}
+}
+
+func firstChars(s string, n int) string {
+	for i := range s {
+		if n--; n < 0 {
+			return s[:i]
+		}
+	}
+	return s
+}
+
+func profileTerms(r *posting.Record) []Term {
+	terms, listed := []Term{From(r.Author, People), Username(r.Name)}, map[string]bool{}
+	tails := []string{firstChars(r.Name, utf8.RuneCountInString(r.Name)-1)}
+	if !r.UsernameOnly {
+		tails = slices.Concat(tails, text.ReadName(r.Name).Tails, text.ReadName(r.DisplayName).Tails)
+	}
+	for _, tail := range tails {
+		for n := 1; n <= MaxPrefixChars; n++ {
+			if prefix := firstChars(tail, n); prefix != "" && !listed[prefix] {
+				listed[prefix], terms = true, append(terms, Prefix(prefix))
+			}
+		}
+	}
+	return terms
+}
+
+// List is one of those that a search for people reads in turn. A profile is in one of them at most.
+type List struct {
+	Term
+	*Matcher
+}
+
+// PeopleLists returns the lists that hold the matches of a search for people, best first.
+func PeopleLists(query string) ([]List, error) {
+	q, err := text.ParseNameQuery(query)
+	if err != nil {
+		return nil, err
+	}
+	// Readers who type the same in another case share their relays.
+	if q.Username != "" && len(q.Words) <= 1 {
+		query = q.Username
+	}
+	var lists []List
+	add := func(term Term, mode Mode, filter string) {
+		lists = append(lists, List{term, &Matcher{Filter: Filter{Mode: mode, Text: filter}, name: q}})
+	}
+	if q.Username != "" {
+		add(Username(q.Username), Named, q.Username)
+	}
+	if isPunctuated(q) {
+		add(Prefix(q.Username), Extending, query)
+	}
+	if q.Plain != "" {
+		add(Prefix(q.Plain), Resembling, query)
+	}
+	if len(q.Words) > 1 {
+		// Of words that are as long, the last is likely to be a family name, which fewer people share.
+		words := slices.Clone(q.Words)
+		slices.Reverse(words)
+		byLength := func(a, b string) int { return utf8.RuneCountInString(a) - utf8.RuneCountInString(b) }
+		add(Prefix(slices.MaxFunc(words, byLength)), Scattered, query)
+	}
+	return lists, nil
+}
+
+// isPunctuated says that the usernames which start with the query have a shard apart from its plain form's.
+// It is the only one for profiles from before plain forms had any.
+func isPunctuated(q text.NameQuery) bool { return q.Username != "" && q.Username != q.Plain }
+
+// Rank orders the matches in a list: the nearest names first, and then as a shard does.
+type Rank struct {
+	// Distance grows with the characters of the name that were not typed, and is never 0 in a match.
+	Distance uint8      `cbor:"1,keyasint,omitzero"`
+	ID       posting.ID `cbor:"2,keyasint,omitzero"`
+}
+
+// IsZero reports whether r is no rank.
+func (r Rank) IsZero() bool { return r.Distance == 0 }
+
+// Compare is negative if r comes first.
+func (r Rank) Compare(other Rank) int {
+	return cmp.Or(cmp.Compare(r.Distance, other.Distance), other.ID.Compare(r.ID))
+}
+
+// Ranks reports whether the matches have another order than their shard's.
+func (m *Matcher) Ranks() bool {
+	return m.Mode == Extending || m.Mode == Resembling || m.Mode == Scattered
+}
+
+// After returns a matcher for the matches that rank after past.
+func (m *Matcher) After(past Rank) *Matcher {
+	after := *m
+	after.Past = past
+	return &after
+}
+
+// ByKey returns a matcher for the same people that does not rank them.
+func (m *Matcher) ByKey() *Matcher {
+	byKey := *m
+	if m.Ranks() {
+		byKey.Mode |= unranked
+	}
+	return &byKey
+}
+
+// Rank returns the place of a profile in a list of people, and whether it has one.
+func (m *Matcher) Rank(r *posting.Record) (Rank, bool) {
+	if r.Kind != posting.Profile {
+		return Rank{}, false
+	}
+	if m.Mode == Named {
+		return Rank{Distance: 1, ID: r.ID}, r.Name == m.Text
+	}
+	mode, distance := place(m.name, r)
+	rank := Rank{Distance: uint8(min(distance, math.MaxUint8)), ID: r.ID}
+	return rank, mode == m.Mode&^unranked && m.Past.Compare(rank) < 0
+}
+
+// place returns the first list that a profile matches in, or Everything. Each test implies that
+// the profile has that list's shard among its terms, so its next version is sure to be sent there.
+func place(q text.NameQuery, r *posting.Record) (_ Mode, distance int) {
+	names := []text.Name{text.ReadName(r.Name), text.ReadName(r.DisplayName)}
+	// Of two names that are as near, a username comes first.
+	nearest := func(fits func(text.Name) bool) (distance int, ok bool) {
+		for i, name := range names {
+			left := max(0, utf8.RuneCountInString(name.Plain)-utf8.RuneCountInString(q.Plain))
+			if d := 1 + 2*left + i; fits(name) && (!ok || d < distance) {
+				distance, ok = d, true
+			}
+		}
+		return distance, ok
+	}
+	if r.Name == q.Username {
+		return Named, 1
+	}
+	if isPunctuated(q) && strings.HasPrefix(r.Name, q.Username) {
+		return Extending, 1 + 2*utf8.RuneCountInString(r.Name[len(q.Username):])
+	}
+	if r.UsernameOnly {
+		if names = names[:1]; q.Plain == "" || r.Name == q.Plain || !strings.HasPrefix(r.Name, q.Plain) {
+			return Everything, 0
+		}
+	}
+	if distance, ok := nearest(func(name text.Name) bool { return q.Plain != "" && name.Has(q.Plain) }); ok {
+		return Resembling, distance
+	}
+	if len(q.Words) < 2 || slices.ContainsFunc(q.Words, func(word string) bool { return !names[0].Has(word) && !names[1].Has(word) }) {
+		return Everything, 0
+	}
+	distance, _ = nearest(func(name text.Name) bool { return slices.ContainsFunc(q.Words, name.Has) })
+	return Scattered, distance
+}

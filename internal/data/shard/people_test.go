@@ -1,0 +1,87 @@
+package shard
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/murmur-search/murmur/internal/data/posting"
+)
+
+// listOf returns the mode of the one list in which a query finds a profile, or Everything.
+func listOf(t *testing.T, profile *posting.Record, query string) (mode Mode) {
+	t.Helper()
+	lists, _ := PeopleLists(query)
+	for _, list := range lists {
+		if atReplica := must(list.Compile()); atReplica.Match(profile) != list.Match(profile) {
+			t.Errorf("a replica and the reader disagree on %q", query)
+		}
+		if !list.Match(profile) {
+			continue
+		}
+		// Or else the profile's next version would not be sent there.
+		if mode != Everything || !slices.Contains(TermsOf(profile), list.Term) {
+			t.Errorf("%q finds %q (%q) in two lists, or in %q, which is not its own", query, profile.Username, profile.DisplayName, list.Name)
+		}
+		mode = list.Mode
+	}
+	return mode
+}
+
+func TestEveryPrefixOfAUsernameFindsItsProfileInOneList(t *testing.T) {
+	for _, signer := range []posting.Signer{alice, alice.UsernameOnly()} {
+		for _, name := range []string{"a", "ÅSA", "eightlet", "nineletrs", "Alexandrina_Victoria", "山田太郎", "_.a-", "j.r.r.tolkien", "กำลัง"} {
+			profile := must(signer.Profile(1, name, "Someone Else", ""))
+			letters := []rune(profile.Name)
+			for n := 1; n <= len(letters); n++ {
+				if mode := listOf(t, profile, string(letters[:n])); mode == Everything || (mode == Named) != (n == len(letters)) {
+					t.Errorf("%q finds %q in list %d", string(letters[:n]), name, mode)
+				}
+			}
+		}
+	}
+}
+
+func TestHowPeopleAreFound(t *testing.T) {
+	for _, c := range []struct {
+		username, display string
+		finds             map[Mode][]string
+	}{
+		{"heronwatch", "", map[Mode][]string{Named: {"heron watch", "heronwatch ", " @HeronWatch"}, Resembling: {"heron w", "heron_watch"}, Everything: {"watch"}}},
+		{"night_owl", "", map[Mode][]string{Extending: {"night_"}, Resembling: {"nightowl", "night owl", "night-o", "owl"}, Scattered: {"owl ni"}, Everything: {"ight"}}},
+		{"x1", "Dr. Zoë O’Brien-Smith 🔭", map[Mode][]string{
+			Resembling: {"zoe", "Zoë o'b", "obrien", "brien", "smith", "🔭"}, Scattered: {"smith zoe", "zoe s", "x1 dr"}, Everything: {"oe", "zoe q", "1"},
+		}},
+		{"taro", "山田太郎", map[Mode][]string{Resembling: {"山田 太郎", "太郎"}, Scattered: {"太郎　山田"}, Everything: {"山太"}}},
+	} {
+		profile, old := must(alice.Profile(1, c.username, c.display, "")), must(alice.UsernameOnly().Profile(1, c.username, c.display, ""))
+		for want, queries := range c.finds {
+			for _, query := range queries {
+				if got := listOf(t, profile, query); got != want {
+					t.Errorf("%q finds %q in list %d, want %d", query, c.username, got, want)
+				}
+				listOf(t, old, query)
+			}
+		}
+	}
+}
+
+func FuzzAProfileMatchesOnlyInItsOwnShards(f *testing.F) {
+	f.Add("night_owl", "Night Owl 山田", "owl 山")
+	f.Fuzz(func(t *testing.T, username, display, query string) {
+		for _, signer := range []posting.Signer{alice, alice.UsernameOnly()} {
+			if profile, err := signer.Profile(1, username, display, ""); err == nil {
+				for _, q := range []string{query, username, firstChars(username, len(query)), display, firstChars(display, len(query))} {
+					listOf(t, profile, q)
+				}
+			}
+		}
+	})
+}
+
+func TestScatteredWordsAreLookedForUnderTheLongestAndThenTheLast(t *testing.T) {
+	for query, word := range map[string]string{"Maria Heron": "heron", "Maria He": "maria", "Ann Wren Tern Jay": "tern"} {
+		if lists := must(PeopleLists(query)); lists[len(lists)-1].Term != Prefix(word) {
+			t.Errorf("%q reads %s", query, lists[len(lists)-1].Name)
+		}
+	}
+}

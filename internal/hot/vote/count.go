@@ -1,0 +1,106 @@
+package vote
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/lease"
+	"github.com/murmur-search/murmur/internal/proto/quorum"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+const (
+	// Fewest votes for a candidate make it a result, and as many without it make it none.
+	Fewest = ring.Confirming
+	// Most is the votes of a full ballot, which never do both.
+	Most = 6
+	// Ample votes still count with a reader that does not know one of the voters.
+	Ample = Fewest + 1
+)
+
+// Outcome is what a ballot proves.
+type Outcome struct {
+	// Results are all from Floor up that were saved by AsOf, or if Cut, those that rank before the last.
+	Results wire.Refs
+	Floor   posting.ID
+	Cut     bool
+	// Cast is when the oldest vote was. Both are network times.
+	Cast, AsOf time.Time
+	Voters     []peerid.ID
+
+	counted wire.Ballot
+}
+
+// ShowsOrder reports whether two results are sure to be in the candidates' order. That takes more votes for both than
+// there can be liars, or all that the second has: if it is due, one of those is honest.
+func (o *Outcome) ShowsOrder(first, second wire.Ref) bool {
+	b := o.counted
+	i, j := slices.Index(b.Candidates, first), slices.Index(b.Candidates, second)
+	both := quorum.Count(b.Votes, func(v wire.Vote) bool { return lists(v, i) && lists(v, j) })
+	return both >= min(Fewest, votesFor(b, j))
+}
+
+// Count returns the outcome of the holders' votes in a genuine ballot, and false if they are too few.
+func Count(b wire.Ballot, content shard.Content, holders lease.Set) (Outcome, bool) {
+	b.Votes = slices.DeleteFunc(slices.Clone(b.Votes), func(v wire.Vote) bool { return !holders.Has(v.By) })
+	if len(b.Votes) < Fewest {
+		return Outcome{}, false
+	}
+	o, end := commonGround(b)
+	for i, ref := range b.Candidates[:end] {
+		switch votes := votesFor(b, i); {
+		case ref.Order() < o.Floor.Order():
+		case votes >= Fewest:
+			o.Results = append(o.Results, ref)
+		case content != shard.Posts:
+			if !isSettled(b, ref.Order()) {
+				return Outcome{}, false
+			}
+		case len(b.Votes)-votes < Fewest: // mostly a post that is still on its way to the others
+			o.AsOf = earlier(o.AsOf, posting.FirstAt(ref.Order()).Time().Add(-posting.ClockSlack))
+		}
+	}
+	return o, true
+}
+
+// commonGround returns what all votes cover: an outcome without results, and a number of the candidates.
+func commonGround(b wire.Ballot) (o Outcome, end int) {
+	o.counted, o.Voters, end = b, votersOf(b.Votes), len(b.Candidates)
+	o.Cast = time.UnixMilli(b.Votes[0].CastMS)
+	o.AsOf = o.Cast
+	for _, v := range b.Votes {
+		cast := time.UnixMilli(v.CastMS)
+		o.Cast, o.AsOf = earlier(o.Cast, cast), earlier(o.AsOf, cast.Add(-time.Duration(v.AgeMS)*time.Millisecond))
+		o.Floor, o.Cut = slices.MaxFunc([]posting.ID{o.Floor, v.Floor}, posting.ID.Compare), o.Cut || v.Cut
+	}
+	// A vote signs only the order of its own list, so only a candidate that all list shows how far each reaches.
+	for o.Cut && end > 0 && votesFor(b, end-1) < len(b.Votes) {
+		end--
+	}
+	return o, end
+}
+
+func votesFor(b wire.Ballot, candidate int) int {
+	return quorum.Count(b.Votes, func(v wire.Vote) bool { return lists(v, candidate) })
+}
+
+// isSettled reports whether a person is shown in some version, or omitted in all. Versions have the same order.
+func isSettled(b wire.Ballot, order uint64) bool {
+	lacking := slices.Clone(b.Votes)
+	for i, ref := range b.Candidates {
+		if ref.Order() != order {
+			continue
+		}
+		if votesFor(b, i) >= Fewest {
+			return true
+		}
+		lacking = slices.DeleteFunc(lacking, func(v wire.Vote) bool { return lists(v, i) })
+	}
+	return len(lacking) >= Fewest
+}
+
+func earlier(a, b time.Time) time.Time { return slices.MinFunc([]time.Time{a, b}, time.Time.Compare) }

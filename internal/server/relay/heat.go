@@ -1,0 +1,87 @@
+package relay
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/hot"
+)
+
+const (
+	maxTopics                  = 512
+	minSightings, maxSightings = 6, 16
+	// coolsIn is the lull after which a topic that is hot again counts as a new flare.
+	coolsIn = 4 * time.Second
+)
+
+// subject is a query on a shard, or with query 0 the writes to it.
+type subject struct {
+	home  ring.Position
+	query uint32
+}
+
+// sightings are the latest lookups of a topic.
+type sightings struct {
+	hot.Meter
+	// hotSince is when the topic last became hot, and hotAt when it was last seen to be.
+	hotSince, hotAt time.Duration
+}
+
+// warmth is a topic's lookups a second at this peer, or 0 if they are too few to tell, and how long it has been hot.
+type warmth struct {
+	rate   float64
+	hotFor time.Duration
+}
+
+// heat estimates how often each topic is looked up here.
+type heat struct {
+	mu     sync.Mutex
+	epoch  time.Time
+	topics *simplelru.LRU[subject, *sightings]
+}
+
+func newHeat() *heat {
+	topics, _ := simplelru.NewLRU[subject, *sightings](maxTopics, nil) // fails only for a size below 1
+	return &heat{epoch: time.Now(), topics: topics}
+}
+
+// note counts a lookup of a topic that is hot from the given rate on.
+func (h *heat) note(t subject, from peerid.ID, hotAbove float64) warmth {
+	now := time.Since(h.epoch)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s, ok := h.topics.Get(t)
+	if !ok {
+		s = &sightings{}
+		h.topics.Add(t, s)
+	}
+	s.Note(from, now, minSightings-1, maxSightings)
+	rate := s.rate(now)
+	if rate < hotAbove {
+		return warmth{rate: rate}
+	}
+	if s.hotAt == 0 || now-s.hotAt > coolsIn {
+		s.hotSince = now
+	}
+	s.hotAt = now
+	return warmth{rate, now - s.hotSince}
+}
+
+// peek is note without a lookup.
+func (h *heat) peek(t subject) float64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if s, ok := h.topics.Peek(t); ok {
+		return s.rate(time.Since(h.epoch))
+	}
+	return 0
+}
+
+func (s *sightings) rate(now time.Duration) float64 {
+	// The short estimate catches a flare, and is halved because it is noisy.
+	return max(s.Rate(max(s.Len(), minSightings), now), s.Rate(minSightings, now)/2)
+}

@@ -1,0 +1,139 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/hot"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// relayPage is a page that this peer has. It never changes.
+type relayPage struct {
+	hot.Page
+	fetched time.Time
+	long    bool
+}
+
+func (t *topic) pageOf(page hot.Page) *relayPage { return &relayPage{page, time.Now(), t.isLong()} }
+
+// lifeLeft is how much longer the page proves itself: none of the posts that fill it can be due.
+func (p *relayPage) lifeLeft(networkNow time.Time) time.Duration {
+	switch {
+	case p == nil:
+		return 0
+	case p.long:
+		return p.LifeLeft(min(max(len(p.Matches), hot.UsualDepth), api.MaxLimit), networkNow)
+	}
+	return p.LifeLeft(api.DefaultLimit, networkNow)
+}
+
+func (p *relayPage) isSigned() bool { return p != nil && p.IsSigned() }
+
+func (p *relayPage) isProven(networkNow time.Time) bool {
+	return p.isSigned() || p.lifeLeft(networkNow) > inTransit
+}
+
+// isBrisk reports whether posts come so fast that pages need no votes.
+func (p *relayPage) isBrisk(networkNow time.Time) bool { return p.lifeLeft(networkNow) >= leastLife }
+
+// betters reports whether the page should be served in place of the last.
+func (p *relayPage) betters(last *relayPage, networkNow time.Time) bool {
+	switch {
+	case !last.isProven(networkNow):
+		return true
+	case p.isSigned() && last.isSigned():
+		return p.Cast.After(last.Cast)
+	case p.IsFull(api.DefaultLimit) != last.IsFull(api.DefaultLimit) && p.isProven(networkNow):
+		return p.IsFull(api.DefaultLimit) // the readers of a short one go on to the home
+	case last.isSigned():
+		return p.lifeLeft(networkNow) >= leastLife-hot.Tick
+	}
+	lasts := p.lifeLeft(networkNow) >= min(last.lifeLeft(networkNow), leastLife)
+	return lasts || p.isSigned() && !last.isBrisk(networkNow)
+}
+
+// repeats reports whether neither page has votes, and this one has every post of the last.
+func (p *relayPage) repeats(last *relayPage) bool {
+	lacks := func(r *posting.Record) bool { return !holds(p.Matches, r.ID) }
+	return !p.isSigned() && !last.isSigned() && !slices.ContainsFunc(last.Matches, lacks)
+}
+
+// fillsWithin reports whether a usual page of its posts came within some time.
+func (p *relayPage) fillsWithin(span time.Duration) bool {
+	return p != nil && len(p.Matches) >= api.DefaultLimit && p.Matches[0].ID.Time().Sub(p.Matches[api.DefaultLimit-1].ID.Time()) < span
+}
+
+func (p *relayPage) firstPage() []*posting.Record {
+	return p.Matches[:min(len(p.Matches), hot.UsualPage)]
+}
+
+// turnsOver reports whether a whole page of posts is coming within some time.
+func (p *relayPage) turnsOver(within time.Duration, networkNow time.Time) bool {
+	return p.lifeLeft(networkNow) > 0 && !p.long && p.fillsWithin(within)
+}
+
+// worthHolding returns the records that may still be on the next page.
+func (p *relayPage) worthHolding(networkNow time.Time) []*posting.Record {
+	if p == nil || p.turnsOver(hot.Tick/2, networkNow) {
+		return nil
+	}
+	return p.Matches
+}
+
+// newestFirst returns the records of some lists, once each.
+func newestFirst(lists ...[]*posting.Record) []*posting.Record {
+	records := slices.Concat(lists...)
+	slices.SortFunc(records, func(a, b *posting.Record) int { return b.ID.Compare(a.ID) })
+	return slices.CompactFunc(records, func(a, b *posting.Record) bool { return a.ID == b.ID })
+}
+
+// laterPage returns the newest of some pages that is proven below a cursor, or else one of all their posts, or nil.
+func laterPage(pages []*relayPage, read *wire.Read, networkNow time.Time) *relayPage {
+	spliced, wanted := &relayPage{}, max(int(read.Limit)-hot.PageSlack, 1)
+	for _, page := range pages {
+		spliced.Matches, spliced.Responders = newestFirst(spliced.Matches, page.Matches), page.Responders
+	}
+	for _, page := range append(slices.Clone(pages), spliced) {
+		rest := page.Page
+		rest.Matches = hot.UpTo(page.Matches, read.High)
+		reaches := len(rest.Matches) >= wanted || page.Floor == posting.ID{}
+		if page.isSigned() && reaches || rest.LifeLeft(wanted, networkNow) > inTransit {
+			return page
+		}
+	}
+	return nil
+}
+
+func (p *relayPage) answer(read *wire.Read) wire.Page {
+	reply := wire.Page{Responders: p.Responders}
+	if p.isSigned() {
+		reply = wire.Page{Ballot: p.Ballot, AgeMS: uint32(hot.Age(p.AsOf).Milliseconds())}
+	}
+	if read.Brief {
+		return reply
+	}
+	// A reference does not show on which side of the cursor a tie lies.
+	matches := hot.UpTo(p.Matches, posting.LastAt(read.High.Order()))
+	ties, size := len(matches)-len(hot.UpTo(matches, read.High)), 0
+	end := min(len(matches), ties+int(read.Limit))
+	// Nor does it show on which side of the page's end, so votes prove only whole runs of ties.
+	for p.isSigned() && 0 < end && end < len(matches) && matches[end].ID.Order() == matches[end-1].ID.Order() {
+		end++
+	}
+	for _, record := range matches[:end] {
+		switch ref := wire.RefOf(record.ID, record.Sum); {
+		case size > wire.MaxPageBytes && len(reply.Records) >= hot.UsualPage: // so many always fit a message
+		case !slices.Contains(read.Have, ref):
+			reply.Records, size = append(reply.Records, record.Raw), size+len(record.Raw)
+		case len(reply.Ballot.Votes) == 0:
+			reply.Refs = append(reply.Refs, ref)
+		}
+	}
+	for _, tombstone := range p.Tombstones[:min(len(p.Tombstones), wire.FewShadows)] {
+		reply.Records = append(reply.Records, tombstone.Raw)
+	}
+	return reply
+}

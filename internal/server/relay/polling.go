@@ -1,0 +1,113 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/dht/lease"
+	"github.com/murmur-search/murmur/internal/hot"
+	"github.com/murmur-search/murmur/internal/hot/vote"
+	"github.com/murmur-search/murmur/internal/net/transport"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// votesWait is how long a root waits for the holders, who may have to read lanes first.
+const votesWait = 3 * hot.Tick / 4
+
+// poll is a root's request for the holders' votes.
+type poll struct {
+	*feed
+	election
+	answers chan pollAnswer
+	// out counts the calls that have not ended.
+	out int
+	// askedInFull are the holders that have been asked for records, and busy those that are to be asked again.
+	askedInFull, busy lease.Set
+}
+
+type pollAnswer struct {
+	from   peerid.Peer
+	inFull bool
+	page   hot.Page
+	ballot wire.Ballot
+	err    error
+}
+
+// pollHolders returns the page that their votes make. They send records one at a time, so that each comes once.
+func (f *feed) pollHolders(last *relayPage) hot.Page {
+	p := &poll{feed: f}
+	p.holders, p.known = f.Reader.HoldersOf(f.ctx, f.home), slices.Clone(last.worthHolding(f.Verifier.Now()))
+	p.answers = make(chan pollAnswer, len(p.holders)) // each has one call out at most
+	ctx, cancel := context.WithTimeout(f.ctx, votesWait)
+	defer cancel()
+	senders := wire.Senders{Count: 1, Turn: uint8(f.Rand.IntN(ring.Replicas))}
+	for rank, holder := range p.holders {
+		p.ask(ctx, holder, senders.Has(rank))
+	}
+
+	best, late, isLate := hot.Page{}, time.NewTicker(max(f.Endpoint.LateRTT(), time.Millisecond)), false
+	defer late.Stop()
+	for sending := true; p.out > 0 || len(p.busy) > 0 && ctx.Err() == nil; {
+		select {
+		case a := <-p.answers:
+			p.take(a)
+			sending = sending && !a.inFull
+		case <-late.C:
+			isLate, sending = true, false
+			p.askBusyAgain(ctx)
+		}
+		read, good := f.readFor(f.depth-2*hot.PageSlack, nil), false
+		best, good = p.outcome(f.receiptFor(f.topic, &read, time.Now()))
+		if good && (isLate || len(best.Ballot.Votes) >= vote.Ample) {
+			break
+		}
+		sending = sending || p.askForLacking(ctx)
+	}
+	return best
+}
+
+func (p *poll) take(a pollAnswer) {
+	p.out--
+	if p.add(a.from.ID, a.page, a.ballot); errors.Is(a.err, transport.ErrBusy) {
+		p.busy = append(p.busy, a.from)
+	}
+}
+
+// askBusyAgain is for a flare's first moments, when each holder refuses some of the roots.
+func (p *poll) askBusyAgain(ctx context.Context) {
+	for _, holder := range p.busy {
+		p.ask(ctx, holder, false)
+	}
+	p.busy = nil
+}
+
+// askForLacking asks one more voter for records that nobody has sent, and reports whether there is any.
+func (p *poll) askForLacking(ctx context.Context) bool {
+	unresolved := p.unresolved()
+	for _, holder := range p.holders {
+		if slices.Contains(unresolved, holder.ID) && !p.askedInFull.Has(holder.ID) {
+			p.ask(ctx, holder, true)
+			return true
+		}
+	}
+	return false
+}
+
+func (p *poll) ask(ctx context.Context, holder peerid.Peer, inFull bool) {
+	var held []*posting.Record
+	if p.out++; inFull {
+		held, p.askedInFull = hot.InOrder(p.matcher, p.known), append(p.askedInFull, holder)
+		held = held[:min(len(held), 2*int(p.depth))]
+	}
+	read := p.readFor(p.depth, held)
+	read.Brief = !inFull
+	p.workers.Go(func() {
+		page, reply, err := p.fetch(ctx, wire.VoteMethod, holder, p.topic, read, held)
+		p.answers <- pollAnswer{holder, inFull, page, reply.Ballot, err}
+	})
+}

@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// duty is that of taking a tombstone or a rename to the shards of the version that it displaces.
+type duty struct {
+	loser posting.Sum
+	// foremost is set at the author's first three replicas, which do it without asking whether another will.
+	foremost bool
+}
+
+// displacements remembers what has been established about displaced records.
+type displacements struct {
+	// owed holds the displaced versions whose shards the courier has been told to clear, and whether the duty is foremost.
+	owed *lru.Cache[posting.Sum, bool]
+	// forerunners has the version that each recent profile has displaced in its author's shard.
+	forerunners *lru.Cache[posting.ID, []byte]
+}
+
+func newDisplacements() displacements {
+	owed, _ := lru.New[posting.Sum, bool](1024) // fails only for a size below 1
+	forerunners, _ := lru.New[posting.ID, []byte](1024)
+	return displacements{owed, forerunners}
+}
+
+// forerunnerOf is for a writer who repeats a profile. It may have missed the first answer, and must still take in the
+// changes that it has displaced.
+func (d displacements) forerunnerOf(e *shard.Entry) [][]byte {
+	if forerunner, known := d.forerunners.Peek(e.Record.ID); known && e.IsAtAuthor() {
+		return [][]byte{forerunner}
+	}
+	return nil
+}
+
+func (d displacements) noteForerunner(winner, loser *posting.Record) {
+	if winner.IsRemoval() { // it takes nothing in, and nothing may be left
+		d.forerunners.Remove(winner.ID)
+	} else if winner.Kind == posting.Profile {
+		d.forerunners.Add(winner.ID, bytes.Clone(loser.Raw))
+	}
+}
+
+// noteDisplaced gives that duty to every holder of an author's shard at which two versions meet, in case the author's
+// device never knew of both. After a cut any of them may have had the only copy of the loser. It returns nil if there is none.
+func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, rival *posting.Record, wins bool) (*duty, error) {
+	winner, loser := e.Record, rival
+	if !wins {
+		winner, loser = loser, winner
+	} else if e.IsAtAuthor() {
+		r.displaced.noteForerunner(winner, loser)
+	}
+	if !e.IsAtAuthor() || winner.Kind == loser.Kind && winner.SameNames(loser) {
+		return nil, nil
+	}
+	// Once is enough, however often a neighbour brings the old version back.
+	if !wins && r.displaced.owed.Contains(loser.Sum) {
+		return nil, nil
+	}
+	rank := ring.Replicas
+	if s := r.table.Load().at(e.Shard.Position()); s != nil && s.Named.Replicas().Has(r.self) {
+		rank = s.Named.Rank(r.self)
+	}
+	return &duty{loser.Sum, rank < ring.Quorum}, r.Courier.Owe(w, winner, loser, rank)
+}
+
+// beginDuties follows the sync of the update that noted them.
+func (r *Replica) beginDuties(duties []*duty) {
+	for _, d := range duties {
+		r.displaced.owed.Add(d.loser, d.foremost)
+	}
+	if len(duties) > 0 {
+		r.Courier.Wake()
+	}
+}
+
+func (r *Replica) serveOwes(_ context.Context, _ peerid.Peer, request wire.Request[wire.Owes]) (wire.Reply[bool], error) {
+	role := r.RoleAt(request.Body.At)
+	foremost, _ := r.displaced.owed.Peek(request.Body.Loser)
+	cleared := foremost && len(r.Courier.Uncleared(request.Body.ID)) == 0
+	return reply(role, request.Named, role.Writes, cleared), r.checkStore()
+}
+
+func (r *Replica) serveCleared(_ context.Context, _ peerid.Peer, cleared wire.Cleared) (struct{}, error) {
+	r.Courier.Excuse(&cleared)
+	return struct{}{}, nil
+}

@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"bytes"
+	"math"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/disk/store"
+)
+
+// A rename leaves the whole new profile in the shards of the old names, and only the device that made it knows of these
+// leftovers. So that a removal from any device erases them, their first replica looks up the present version now and then.
+// It does the same for a recall, whose post may lie in a shard that its holders do not hold.
+
+const (
+	// Each step is followed by leftoverPause. It looks up one record at most, and reads up to leftoverStep entries.
+	leftoverPause = 20 * time.Second
+	leftoverStep  = 512
+)
+
+// leftoverPass is one walk through the store.
+type leftoverPass struct {
+	*Replica
+	next shard.Key
+	// present are the versions that it has looked up, or nil where it found none.
+	present map[posting.Key]*posting.Record
+}
+
+func (r *Replica) refreshLeftovers() {
+	for pass := (*leftoverPass)(nil); async.Sleep(r.ctx, leftoverPause); {
+		if pass == nil {
+			pass = &leftoverPass{Replica: r, present: map[posting.Key]*posting.Record{}}
+		}
+		if !pass.step() {
+			pass = nil
+		}
+	}
+}
+
+// step reports whether the pass goes on.
+func (p *leftoverPass) step() (more bool) {
+	leftovers, more := p.read()
+	var later []shard.Entry
+	lookedUp := false
+	for _, e := range leftovers {
+		present, known := p.present[e.Record.Author]
+		if (!known || isRecall(&e)) && lookedUp {
+			p.next, more = e.Key(), true
+			break
+		}
+		if isRecall(&e) {
+			lookedUp = p.seekRecalled(e.Record)
+			continue
+		}
+		if !known {
+			present, _ = p.Find(p.ctx, shard.Author(e.Record.Author, shard.People), e.Record.ID) // any later version is better
+			p.present[e.Record.Author], lookedUp = present, true
+		}
+		if present != nil && present.Kind == posting.Profile && present.Author == e.Record.Author && present.Supersedes(e.Record) {
+			later = append(later, shard.Entry{Shard: e.Shard, Record: present})
+		}
+	}
+	_ = p.keep(later, false) // or else the next pass does; the other holders copy it
+	return more
+}
+
+// read returns the next leftovers that are ours to see to. Of a shard with no profiles or recalls it reads one entry.
+func (p *leftoverPass) read() (leftovers []shard.Entry, more bool) {
+	_ = p.Store.View(func(tx store.Reader) error { // a failed store ends the pass
+		for range leftoverStep {
+			more = false
+			from := p.next
+			tx.Ascend(store.Postings, from[:], nil, func(key, value []byte) bool {
+				at, id := shard.SplitKey(key)
+				s, content := p.table.Load().at(at), shard.Value(value).Shard(at).Content()
+				hasNone := content != shard.People && content != shard.Recalls
+				if hasNone || id.Compare(shard.Top()) >= 0 || s == nil || s.Named.Rank(p.self) != 0 {
+					p.next, more = shard.KeyAt(at+1, posting.ID{}), at != math.MaxUint64
+					return false
+				}
+				if e, err := shard.Decode(key, bytes.Clone(value)); err == nil && isLeftover(&e) {
+					leftovers = append(leftovers, e)
+				}
+				p.next, more = shard.KeyAt(at, id.Next()), true
+				return false
+			})
+			if !more {
+				break
+			}
+		}
+		return nil
+	})
+	return leftovers, more
+}
+
+func isLeftover(e *shard.Entry) bool {
+	return isRecall(e) || e.Record != nil && e.Shard.Content() == shard.People && !e.Record.IsRemoval() && !e.IsAtOwnTerm()
+}

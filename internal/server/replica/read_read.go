@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/dht/lease"
+	"github.com/murmur-search/murmur/internal/net/transport"
+	"github.com/murmur-search/murmur/internal/net/upload"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// lapsedAfter is the age of a lease past which a reader gains nothing by waiting for its renewal.
+const lapsedAfter = lease.Term + 2*time.Second
+
+func (r *Replica) serveRead(ctx context.Context, from peerid.Peer, request wire.Request[wire.Read]) (wire.Reply[wire.Page], error) {
+	read := &request.Body
+	role := r.RoleAt(read.Shard.Position())
+	// A page without a lease counts towards no quorum, but a flagged answer is the better for it.
+	if !role.Current && (role.Age < lapsedAfter || read.Limit == 0) {
+		return reply(role, request.Named, false, wire.Page{}), nil
+	}
+	if len(read.Have) > 2*int(read.Limit) || len(read.Doubted) > wire.MaxDoubted {
+		return wire.Reply[wire.Page]{}, transport.ErrTooLarge
+	}
+	matcher, err := read.Filter.Compile()
+	if err != nil {
+		return wire.Reply[wire.Page]{}, err
+	}
+	if role.Reads && read.IsFirstPage() && !read.Relaying && r.Notices.NoteReader(read.Shard.Home, wire.QueryOf(read.Shard, read.Filter), from.ID) {
+		r.WakeRelays(read.Shard, read.Filter)
+	}
+	read.Brief = read.Brief || read.Spare && (r.Endpoint.ShortItself() || r.Endpoint.Pressed(upload.Pages))
+	mayLack := r.handovers.mayLack(read.Shard) || !read.Admitting && r.awaits(read.Shard.Position())
+	folded := r.handovers.folds.foldedOf(read.Shard, r.Clock.Now()) // before the scan, which must see what was copied
+	page, err := r.scanner.page(ctx, read, matcher, r.Clock.Now)
+	page.Folded = slices.DeleteFunc(folded, func(f wire.Folded) bool { return !slices.Contains(page.Handovers, f.Lanes) })
+	page.AgeMS, page.Partial = uint32(role.Age.Milliseconds()), role.Partial || mayLack
+	page.Partial = page.Partial || len(page.Records)+len(page.Refs) == 0 && r.mayAwaitCard(read)
+	if !role.Current {
+		page.AgeMS, page.Partial = 0, true
+	}
+	read.CheckTime(&page, r.Clock.Now())
+	return reply(role, request.Named, true, page), err
+}

@@ -1,0 +1,245 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/murmur-search/murmur/internal/base/codec"
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/dht/standing"
+	"github.com/murmur-search/murmur/internal/net/transport"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+const (
+	pollTimeout = 1500 * time.Millisecond
+	// slowBeats is the number of beats between polls of a partner that we only stand by for.
+	slowBeats = 2
+	// maxSilentBeats bounds the pause between polls of a peer that has left.
+	maxSilentBeats = 10
+	// pollBurst bounds the polls of one partner that follow each other at once. A poll can prompt one
+	// in return, so two peers that fail to read each other's replies would otherwise never pause.
+	pollBurst = 16
+	// backlogAfter is the time since a partner's last answer after which its changes count as repair.
+	backlogAfter = 15 * time.Second
+)
+
+func (r *Replica) pollRegularly(ctx context.Context, p *partner) {
+	due := time.After(0)
+	var behind arrears
+	limit := rate.NewLimiter(rate.Every(beat/6), pollBurst)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-due:
+		case <-p.nudge:
+		}
+		if limit.Wait(ctx) != nil {
+			return
+		}
+		// A poll that outlasts its beat, as on a slow disk, must not cost the next one.
+		lastBeat := time.Now().Add(-(time.Since(r.epoch) % beat))
+		more := r.poll(ctx, p, &behind)
+
+		r.mu.Lock()
+		beats := 1
+		if !p.member && p.silent > 0 {
+			beats = min(p.silent, maxSilentBeats)
+		} else if !p.fellow && p.rollSince == 0 {
+			beats = slowBeats
+		}
+		pause := p.knocking.pause(time.Duration(beats)*beat - time.Since(lastBeat))
+		r.mu.Unlock()
+		if more {
+			pause = firstHurry
+		}
+		due = time.After(pause)
+	}
+}
+
+// poll asks a partner for its report and changes, and reports whether it is about to have more.
+func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more bool) {
+	disk := r.stamps.own(r.table.Load().proven())
+	r.mu.Lock()
+	in, last := p.interest, p.heard
+	request := wire.Poll{Arc: in.arc, Cursor: p.cursor, Seen: p.digest, Confirm: r.table.Load().toConfirm(p), Disk: disk, Recall: in.rollSince != 0 || r.needsMemories(), RollSince: in.rollSince}
+	request.Knock, request.OnCopy = p.knocking.wanted, r.stamps.forked
+	r.mu.Unlock()
+	request.Unneeded, request.Watch = r.unneeded(), in.watch
+
+	// Entries are kept only where the table has a stretch, so nothing else may count as copied.
+	covered := in.copies.within(r.table.Load().spans())
+	if len(covered) == 0 {
+		request.Cursor = wire.Cursor{} // which lists no changes
+	}
+	asked := r.Clock.Elapsed()
+	call, cancel := context.WithTimeout(ctx, max(pollTimeout, 6*r.Endpoint.TypicalRTT()))
+	polled, err := wire.PollMethod.Call(call, r.Endpoint, in.peer, request)
+	cancel()
+	if len(polled.Changed) > wire.MaxStretches || len(polled.Changes) > wire.MaxChanges ||
+		len(polled.Awaited) > wire.MaxLacking ||
+		polled.Attendance != nil && !polled.Attendance.Within(wire.MaxAbsentees) ||
+		polled.Memory != nil && !polled.Memory.Within(wire.MaxFellows) {
+		err = transport.ErrBadReply
+	}
+	if errors.Is(err, transport.ErrUnsent) {
+		return false
+	}
+	if err != nil {
+		r.mu.Lock()
+		p.silent++
+		r.mu.Unlock()
+		if in.member && ctx.Err() == nil && !errors.Is(err, transport.ErrBusy) {
+			r.Overlay.Suspect(in.peer)
+		}
+		return false
+	}
+	if polled.CardsOwed && r.learnOfOldCards() != nil {
+		return false
+	}
+	backlog := asked-last > backlogAfter
+	behind.add(r.changes.unknown(polled.Changes), backlog)
+	forgotten, err := r.repair.pull(ctx, in.peer, behind)
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p.silent = 0
+	if request.Knock {
+		p.knocking.hear(polled.Wait, asked)
+	}
+	if request.Knock && !polled.Wait {
+		r.wake.Raise()
+	}
+	if p.source.noteIfLie(err) || forgotten || len(behind.tags) > maxArrears {
+		forgotten, err, *behind = true, nil, arrears{} // its log is no guide to what it holds
+	}
+	unseen := covered.minus(p.covered...)
+	// The old report must not pass for one on the wider arc.
+	if polled.More || len(unseen) > 0 {
+		p.asked = 0
+	}
+	if forgotten {
+		unseen = covered
+	}
+	r.repair.compareAgain(p.source, unseen.plus(polled.Changed...), covered)
+	if p.covered, p.cursor = covered, polled.Cursor; !polled.More {
+		p.heard = asked
+	}
+	if polled.More || err != nil {
+		return err == nil
+	}
+	if request.Seen != 0 && len(polled.Stretches) > 0 &&
+		!polled.Stretches.Expand(append(r.table.Load().sets(), p.stretches.Sets()...)) {
+		p.digest = 0 // which asks for it unabridged
+		return true
+	}
+	p.attendance, p.attendedSince = polled.Attendance, request.RollSince
+	p.askedAbout = spansOf(request.Arc)
+	if p.asked, p.memory = asked, polled.Memory; polled.Digest != request.Seen {
+		p.stretches, p.awaited, p.digest = polled.Stretches, polled.Awaited, polled.Digest
+		for i := range p.stretches {
+			p.stretches[i].History = p.stretches[i].History.Shifted(r.Clock.Elapsed() - polled.Clock)
+		}
+		if p.source.noteIfLie(r.checkSets(p.stretches)) {
+			p.stretches, p.digest, p.invented = nil, 0, time.Now()
+		}
+	}
+	r.hearAwaited()
+	if r.disagreesWith(p) {
+		r.Overlay.SyncWith(in.peer)
+	}
+	if polled.Digest == request.Seen && !r.handovers.offers.AnyOpen() {
+		r.repeated.Raise()
+	} else {
+		r.wake.Raise()
+	}
+	return len(request.Confirm) > 0
+}
+
+func (r *Replica) disagreesWith(p *partner) bool {
+	t := r.table.Load()
+	return slices.ContainsFunc(p.stretches, func(reported wire.Stretch) bool {
+		own := t.at(reported.Span.Hi)
+		return own != nil && own.held() && own.name != reported.Named
+	})
+}
+
+// report returns what the table says about some spans.
+func (t *table) report(asked spans, stands standing.Report, now time.Duration) (report wire.Report) {
+	for i := range t.stretches {
+		s := &t.stretches[i]
+		if !asked.overlaps(s.span) {
+			continue
+		}
+		next := wire.Stretch{
+			Span: s.span, Named: s.name, History: s.History,
+			Proposed: s.confirmed != nil, Leased: s.Settled() && s.Fresh(now), Bare: s.bare,
+		}
+		// Until it knows whether others went on without it, a peer cannot vouch for the past.
+		next.History.Rooted = s.Rooted && stands.Level != standing.CutOff && stands.Breaks == t.breaks
+		if stands.Doubled { // it lacks what its double has acknowledged, as an old disk would
+			next.History.Proven, next.History.Active = false, false
+		}
+		if n := len(report) - 1; n >= 0 && report[n].Span.Hi+1 == s.Lo && sayTheSame(&report[n], &next) {
+			report[n].Span.Hi = s.Hi
+		} else if len(report) < wire.MaxStretches {
+			report = append(report, next)
+		}
+	}
+	return report
+}
+
+func sayTheSame(a, b *wire.Stretch) bool {
+	return a.Named == b.Named && a.Proposed == b.Proposed && a.Leased == b.Leased && a.Bare == b.Bare &&
+		a.History.Equal(&b.History)
+}
+
+// servePoll reads the table before the log. An acknowledgement is logged before its check of the
+// table, so a report that names a new set comes with every write acknowledged under the old one.
+func (r *Replica) servePoll(ctx context.Context, from peerid.Peer, poll wire.Poll) (wire.Polled, error) {
+	stands := r.Overlay.Standing()
+	t := r.table.Load()
+	polled := wire.Polled{Attendance: r.attend(poll, stands), CardsOwed: r.awaitsOldCards(), Clock: t.stepped}
+	asked := spansOf(poll.Arc).plus(poll.Watch[:min(len(poll.Watch), wire.MaxStretches)]...)
+	polled.Stretches = t.report(asked, stands, r.Clock.Elapsed())
+	if t.lists(from.ID) {
+		if r.stamps.hear(from.ID, poll.Disk); poll.OnCopy {
+			r.stamps.hearCopy(from.ID, poll.Disk)
+		}
+	}
+	if poll.Recall {
+		polled.Memory = new(r.stamps.recall(stands))
+	}
+	encoded, err := codec.Marshal(&polled.Stretches)
+	if err != nil {
+		return polled, err
+	}
+	polled.Awaited = r.awaitedOn(asked)
+	for _, s := range polled.Awaited {
+		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, uint64(s.Lo)), uint64(s.Hi))
+	}
+	if polled.Digest = crc32.ChecksumIEEE(encoded) | 1; polled.Digest == poll.Seen {
+		polled.Stretches, polled.Awaited, polled.Clock = nil, nil, 0
+	} else if poll.Seen != 0 {
+		polled.Stretches = polled.Stretches.Abridged()
+	}
+
+	r.mu.Lock()
+	r.noteRequests(t, poll.Confirm)
+	polled.Wait = poll.Knock && !r.door.admits(from.ID, t, r.Clock.Elapsed())
+	if p := r.partners[from.ID]; p != nil && p.silent > 0 {
+		if !p.member {
+			p.peer = from // it may be back at another address, and only its key can answer there
+		}
+		p.nudge.Raise()
+	}
+	r.mu.Unlock()
+	return polled, r.changes.since(ctx, poll.Cursor, poll.Arc, &polled)
+}

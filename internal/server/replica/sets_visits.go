@@ -1,0 +1,274 @@
+package replica
+
+import (
+	"context"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/dht/lease"
+	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/net/transport"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// A peer that holds a copy visits the range's replicas before it drops it, and after a long absence.
+// Each replica compares the copy with its own. See visitor for what it takes.
+
+const (
+	// answerWithin is how long a request waits for its comparison. Most are done by then.
+	answerWithin = 500 * time.Millisecond
+	// resultKept is how long a visitor has to ask for its result. gapsKept outlasts the pause between its visits.
+	resultKept, gapsKept = time.Minute, 3 * sweepEvery
+	// maxVisits bounds those that are kept, except of members of this peer's sets and those that it has lost.
+	// A visitor needs one for each set that we are in.
+	// Keys are cheap, so the other visitors of one host count as one peer.
+	maxVisits, maxVisitsPerPeer = 256, 4 * ring.Replicas
+)
+
+// visitKey names the visits of one peer to one set.
+type visitKey struct {
+	from peerid.ID
+	span span
+}
+
+// visit is one comparison. Its lacking and failed may be read once over is closed.
+type visit struct {
+	number uint32
+	// host is unset for a member of this peer's sets, or one that it has lost.
+	host    netip.Addr
+	over    chan struct{}
+	lacking spans
+	failed  bool
+	// expires is zero until it is over.
+	expires time.Time
+	// gaps is where the visitor, a lost member, has shown entries that we lacked, in this visit or those before.
+	gaps spans
+}
+
+// visits is safe for concurrent use.
+type visits struct {
+	// begun takes comparisons from their requests, which they outlast.
+	begun chan func()
+	// returned says that this peer has visits of its own to make.
+	returned async.Signal
+	// sideChanged says that its side has started over, or has done so and has other members now.
+	sideChanged async.Signal
+	// wentOnAlone says that it comes from a side that had started over, and has yet to restore what that saved.
+	wentOnAlone atomic.Bool
+	// unplaced is where it has returned with entries that no quorum is known to hold, but for outcome.shared.
+	unplaced atomic.Pointer[spans]
+	awaited  awaited
+
+	mu  sync.Mutex
+	all map[visitKey]*visit
+	// copying are the spans that visitors' entries are being copied to, and arriving is their union.
+	copying  []span
+	arriving atomic.Pointer[spans]
+}
+
+func (r *Replica) startVisits() {
+	r.visits.begun, r.visits.returned, r.visits.all = make(chan func()), make(chan struct{}, 1), map[visitKey]*visit{}
+	r.visits.awaited.by, r.visits.sideChanged = store.Peek(r.Store, promisesIn), async.NewSignal()
+	r.visits.awaited.placeOf = r.Rules.Position
+	wire.AlibiMethod.Handle(r.Endpoint, r.serveAlibi)
+	wire.BringMethod.Handle(r.Endpoint, r.serveBring)
+	wire.LostMethod.Handle(r.Endpoint, r.serveLost)
+	wire.PresenceMethod.Handle(r.Endpoint, r.servePresence)
+	r.workers.Go(r.bringAfterReturns)
+	r.visits.sideChanged.Raise() // the last run may have ended before it had all
+	r.workers.Go(r.gatherAlibis)
+	r.workers.Go(func() {
+		for {
+			select {
+			case <-r.ctx.Done():
+				return
+			case comparison := <-r.visits.begun:
+				r.workers.Go(comparison)
+			}
+		}
+	})
+}
+
+// find returns the visit with a number, unless it has failed or expired.
+func (vs *visits) find(key visitKey, number uint32) *visit {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	maps.DeleteFunc(vs.all, func(_ visitKey, v *visit) bool { return !v.expires.IsZero() && time.Now().After(v.expires) })
+	if v := vs.all[key]; v != nil && v.number == number && !v.failed {
+		return v
+	}
+	return nil
+}
+
+// open keeps a new visit, or reports that the visitor must wait.
+func (vs *visits) open(key visitKey, v *visit) bool {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	own, stranger := 0, v.host.IsValid()
+	for k, other := range vs.all {
+		if k != key && (k.from == key.from || stranger && other.host == v.host) {
+			own++
+		}
+	}
+	switch last := vs.all[key]; {
+	case own >= maxVisitsPerPeer, last == nil && len(vs.all) >= maxVisits && stranger:
+		return false
+	case last == nil:
+	case last.expires.IsZero():
+		return false
+	default:
+		v.gaps = last.gaps
+	}
+	vs.all[key] = v
+	return true
+}
+
+func (vs *visits) close(v *visit, lacking spans, err error) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	v.lacking, v.failed, v.expires = lacking, err != nil, time.Now().Add(resultKept)
+	if len(v.gaps) > 0 {
+		v.expires = time.Now().Add(gapsKept)
+	}
+	close(v.over)
+}
+
+func (vs *visits) forget(key visitKey) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	delete(vs.all, key)
+}
+
+// noteGap records that a lost member has shown something in a span that we lack. It reports whether that is its first in the set.
+func (vs *visits) noteGap(key visitKey, gap span) (first bool) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	first = true
+	for other, v := range vs.all {
+		first = first && (other.from != key.from || !v.gaps.overlaps(key.span))
+	}
+	v := vs.all[key]
+	if v.gaps = v.gaps.plus(gap); len(v.gaps) > wire.MaxLacking {
+		v.gaps = spans{key.span}
+	}
+	return first
+}
+
+// corroborated reports whether as many lost members as save a write have shown a gap in a span.
+func (vs *visits) corroborated(s span) bool {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	showing := map[peerid.ID]bool{}
+	for key, v := range vs.all {
+		if v.gaps.overlaps(s) {
+			showing[key.from] = true
+		}
+	}
+	return len(showing) >= ring.Quorum
+}
+
+// flag makes a span's answers partial until unflag is called.
+func (vs *visits) flag(s span) (unflag func()) {
+	change := func(to func() []span) {
+		vs.mu.Lock()
+		defer vs.mu.Unlock()
+		vs.copying = to()
+		vs.arriving.Store(new(spans{}.plus(vs.copying...)))
+	}
+	change(func() []span { return append(vs.copying, s) })
+	return func() {
+		change(func() []span {
+			i := slices.Index(vs.copying, s)
+			return slices.Delete(vs.copying, i, i+1)
+		})
+	}
+}
+
+func (vs *visits) firstUnplaced() (s span, found bool) {
+	if unplaced := vs.unplaced.Load(); unplaced != nil && len(*unplaced) > 0 {
+		return (*unplaced)[0], true
+	}
+	return s, false
+}
+
+func (vs *visits) flagged(p ring.Position) bool {
+	arriving := vs.arriving.Load()
+	return arriving != nil && arriving.overlaps(span{Lo: p, Hi: p})
+}
+
+// upToMember cuts a span off at the first member of its set.
+func (r *Replica) upToMember(s span, set lease.Set) span {
+	if end := r.Rules.Position(set[0]); end >= s.Lo {
+		s.Hi = min(s.Hi, end)
+	}
+	return s
+}
+
+func (r *Replica) serveBring(ctx context.Context, from peerid.Peer, request wire.Request[wire.Bring]) (wire.Reply[wire.Brought], error) {
+	r.hearRestorer(ctx, from, &request.Body)
+	asked := request.Body.Span
+	role := r.RoleAt(asked.Lo)
+	if !role.Reads || asked.Lo > asked.Hi {
+		return reply(role, request.Named, false, wire.Brought{}), nil
+	}
+	if request.Body.Elsewhere {
+		return reply(role, request.Named, true, wire.Brought{}), nil
+	}
+	key := visitKey{from.ID, r.upToMember(asked, role.Set)}
+	brought := wire.Brought{Done: from.ID == r.self}
+	if !brought.Done && r.Overlay.Admissible(from) {
+		brought = r.receive(ctx, from, key, request.Body)
+	}
+	// The comparison passes over whatever has left the table.
+	t := r.table.Load()
+	brought.Done = brought.Done && len(spans{key.span}.minus(t.spans()...)) == 0
+	brought.Partial = slices.ContainsFunc(t.stretches, func(s stretch) bool {
+		_, hit := overlap(s.span, key.span)
+		return hit && r.RoleAt(s.Hi).Partial
+	})
+	return reply(role, request.Named, true, brought), nil
+}
+
+// receive starts a visit's comparison if need be, and waits a moment for its result.
+func (r *Replica) receive(ctx context.Context, from peerid.Peer, key visitKey, asked wire.Bring) wire.Brought {
+	v := r.visits.find(key, asked.Visit)
+	if v == nil {
+		var work context.Context
+		if work, v = r.openVisit(ctx, from, key, asked.Visit); v == nil {
+			return wire.Brought{}
+		}
+		async.Send(work, r.visits.begun, func() { (&visitor{Replica: r, peer: from, visitKey: key}).run(work, v) })
+	}
+	select {
+	case <-v.over:
+		return wire.Brought{Done: !v.failed, Lacking: v.lacking}
+	case <-time.After(answerWithin):
+	case <-ctx.Done():
+	}
+	return wire.Brought{}
+}
+
+// openVisit returns no visit if the visitor must wait, or does not answer at the address that its request has claimed.
+// The context is for the visit's work.
+func (r *Replica) openVisit(
+	request context.Context, from peerid.Peer, key visitKey, number uint32,
+) (context.Context, *visit) {
+	ctx, v := r.ctx, &visit{number: number, over: make(chan struct{})}
+	if _, lost := r.Overlay.Lost(from.ID); !lost {
+		request, ctx = transport.Yielding(request), transport.Yielding(ctx)
+		if !r.table.Load().lists(from.ID) {
+			v.host = transport.HostOf(from.Addr)
+		}
+	}
+	if !r.Overlay.Admissible(from) || !r.Overlay.CallerReceives(request, from) || !r.visits.open(key, v) {
+		return ctx, nil
+	}
+	return ctx, v
+}

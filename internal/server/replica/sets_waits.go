@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/dht/standing"
+)
+
+// passage is the peer's clocks and standing at one step of leasing.
+type passage struct {
+	elapsed, running, jumped time.Duration
+	level                    standing.Level
+	// split says that it has been Split since it was last Whole.
+	split bool
+}
+
+func (l *leasing) passage(level standing.Level, now time.Duration) passage {
+	return passage{
+		elapsed: now, running: l.Clock.Running(), jumped: l.Clock.Jumped(), level: level,
+		split: level == standing.Split || level == standing.CutOff && l.passed.split,
+	}
+}
+
+// waited returns a copy of the table whose waits have moved on by the time that the peer has sat through.
+func (t *table) waited(from, to passage) *table {
+	var ran time.Duration
+	if from.level != standing.CutOff {
+		ran = to.running - from.running
+	}
+	next := &table{stretches: slices.Clone(t.stretches)}
+	for i := range next.stretches {
+		s := &next.stretches[i]
+		s.State = s.Wait(ran).Jumped(from.elapsed, to.jumped-from.jumped)
+	}
+	return next
+}
+
+// splitHealed reports whether the other side of a split has just come back. Its day then begins anew,
+// or the mark could run out before the roll has been called.
+func (l *leasing) splitHealed(stands standing.Report) bool {
+	return l.passed.split && !stands.Exact && stands.Level == standing.Whole && stands.StartedOver <= l.sureAt
+}

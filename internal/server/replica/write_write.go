@@ -1,0 +1,248 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/lease"
+	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/net/transport"
+	"github.com/murmur-search/murmur/internal/proto/quorum"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+	"github.com/murmur-search/murmur/internal/server/summons"
+)
+
+func (r *Replica) serveWrite(
+	ctx context.Context, _ peerid.Peer, request wire.Request[wire.Write],
+) (wire.Reply[wire.Written], error) {
+	record, err := posting.Parse(request.Body.Record)
+	if err != nil {
+		return wire.Reply[wire.Written]{}, err
+	}
+	return r.acknowledge(ctx, request.Body.Shard, wire.RefOf(record.ID, record.Sum), request.Named, func(ctx context.Context) (wire.Written, error) {
+		partial := record.Kind == posting.Profile && r.roleFor(ctx, request.Body.Shard.Position()).Partial
+		written, err := r.write(ctx, &request.Body, record)
+		if errors.Is(err, errNoAdmission) {
+			return wire.Written{Outcome: wire.NotAdmitted}, nil
+		}
+		written.Partial = partial
+		return written, err
+	})
+}
+
+func (r *Replica) serveOffer(
+	ctx context.Context, _ peerid.Peer, request wire.Request[wire.Offer],
+) (wire.Reply[wire.Written], error) {
+	offer := &request.Body
+	if err := checkOffer(offer); err != nil {
+		return wire.Reply[wire.Written]{}, err
+	}
+	return r.acknowledge(ctx, offer.Shard, offer.Record, request.Named, func(ctx context.Context) (wire.Written, error) {
+		// One that insists may be a look for a post that has been deleted since.
+		mayStore := !offer.Insists && summons.Compelled(ctx) == nil
+		if post, ok := r.gate.admitted.Get(offer.Record); ok && mayStore && r.gate.inForce(post.pass.Slot.Period) {
+			write := wire.Write{Shard: offer.Shard, Hinted: offer.Hinted, Insists: offer.Insists, Pass: post.pass}
+			return r.write(ctx, &write, post.Record)
+		}
+		if offer.Entry != 0 && summons.Compelled(ctx) == nil {
+			r.pullFromSeed(ctx, offer)
+		}
+		// A reference does not say where among its ties a record lies.
+		written := wire.Written{Outcome: wire.Wanted}
+		if !offer.Shard.IsTied() {
+			written = r.consider(ctx, offer.Shard, offer.Record.Order(), offer.Hinted, offer.Insists, func(tx store.Reader) bool {
+				return len(lacking(tx, offer.Shard.Position(), []wire.Ref{offer.Record})) == 0
+			})
+		}
+		return written, nil
+	})
+}
+
+func checkOffer(offer *wire.Offer) error {
+	if !offer.Shard.Valid() || !offer.Shard.Spans(offer.Record.Order()) {
+		return shard.ErrMisplaced
+	}
+	return nil
+}
+
+func checkPlacement(e shard.Entry) error {
+	if e.Check() != nil || e.Record.Kind == posting.Claim {
+		return shard.ErrMisplaced
+	}
+	return nil
+}
+
+// pullFromSeed copies an offered entry from a fellow, as the next poll would have.
+func (r *Replica) pullFromSeed(ctx context.Context, offer *wire.Offer) {
+	ctx, cancel := context.WithTimeout(ctx, r.fellowPatience())
+	defer cancel()
+	set := r.RoleAt(offer.Shard.Position()).Set
+	if i := slices.IndexFunc(set, func(p peerid.Peer) bool { return peerid.TagOf(p.ID) == offer.Seed }); i >= 0 {
+		_, _ = r.repair.pull(ctx, set[i], &arrears{tags: []uint64{offer.Entry}}) // or else the writer is asked for it
+	}
+}
+
+// acknowledge runs a request that may end in an acknowledgement, which counts only under a lease.
+func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, record wire.Ref, named lease.Name, run func(context.Context) (wire.Written, error)) (wire.Reply[wire.Written], error) {
+	rank := rankOf(record, r.recent(posting.FirstAt(record.Order())), r.Clock.Now())
+	hasRoom := summons.Summoned(ctx) || r.Endpoint.StoresRank(rank)
+	// The record is taken even if there is no room for the answer, or a fellow would have to send it.
+	answer, err := r.underLease(ctx, s, record, named, run)
+	if !hasRoom {
+		return wire.Reply[wire.Written]{}, transport.ErrSilent // a refusal would cost as much as an acknowledgement
+	}
+	return answer, err
+}
+
+func (r *Replica) underLease(
+	ctx context.Context, s shard.Shard, record wire.Ref, named lease.Name,
+	run func(context.Context) (wire.Written, error),
+) (wire.Reply[wire.Written], error) {
+	at := s.Position()
+	before := r.roleFor(ctx, at)
+	// A member without a lease keeps the record all the same. Its fellows may be denying it one, and dropping what they acknowledge.
+	if !before.Writes && !before.Set.Has(r.self) {
+		return reply(before, named, false, wire.Written{}), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
+	defer cancel()
+	written, err := run(ctx)
+	if err == nil {
+		written, err = r.unlessClosed(s, record.Order(), written), r.checkStore()
+	}
+	// The role is checked again after the sync: the set may have been retired meanwhile.
+	after := r.roleFor(ctx, at)
+	return reply(after, named, before.Writes && after.Writes, written), err
+}
+
+// consider says what would become of a record of some order in the shard, short of its checks.
+func (r *Replica) consider(ctx context.Context, s shard.Shard, order uint64, hinted, insists bool, held func(store.Reader) bool) wire.Written {
+	if summons.Compelled(ctx) != nil {
+		hinted, insists = false, true // two fellows have taken it here
+	}
+	if covering := r.handoversAt(s, order); len(covering) > 0 && !insists {
+		return wire.Written{Outcome: wire.Redirected, Handovers: covering}
+	}
+	if hinted && !r.handovers.confirm(ctx, shard.Shard{Home: s.Home}, s, true) {
+		return wire.Written{Outcome: wire.Unconfirmed}
+	}
+	if store.Peek(r.Store, held) {
+		return wire.Written{Outcome: wire.Stored}
+	}
+	return wire.Written{Outcome: wire.Wanted}
+}
+
+// lacking returns the indexes of the references to records that the shard at a position lacks. It passes each run of ties once.
+func lacking(tx store.Reader, at ring.Position, refs []wire.Ref) (lacks []uint16) {
+	lacked, orders := map[wire.Ref]bool{}, map[uint64]bool{}
+	for _, ref := range refs {
+		lacked[ref], orders[ref.Order()] = true, true
+	}
+	for order := range orders {
+		ascend(tx, at, posting.FirstAt(order), posting.LastAt(order), func(id posting.ID, v shard.Value) bool {
+			if record := v.Record(); len(record) > 0 {
+				delete(lacked, wire.RefTo(id, record))
+			}
+			return len(lacked) > 0
+		})
+	}
+	for i, ref := range refs {
+		if lacked[ref] {
+			lacks = append(lacks, uint16(i))
+		}
+	}
+	return lacks
+}
+
+func (r *Replica) write(ctx context.Context, w *wire.Write, record *posting.Record) (wire.Written, error) {
+	entry := shard.Entry{Shard: w.Shard, Record: record}
+	if err := checkPlacement(entry); err != nil {
+		return wire.Written{}, err
+	}
+	held := func(tx store.Reader) bool {
+		key := entry.Key()
+		value := shard.Value(tx.Get(store.Postings, key[:]))
+		return value != nil && value.Sum() == record.Sum
+	}
+	if written := r.consider(ctx, w.Shard, w.Shard.OrderOf(record.ID), w.Hinted, w.Insists, held); written.Outcome != wire.Wanted {
+		if written.Outcome == wire.Redirected {
+			r.handovers.noteRedirected(&entry)
+		} else if record.Kind == posting.Profile {
+			written.Others = r.displaced.forerunnerOf(&entry)
+		}
+		return r.withUncleared(written, entry), nil
+	}
+	if refusal, refused := r.gate.holdBack(ctx, &entry, w); refused {
+		return refusal, nil
+	}
+	if err := r.gate.checkAdmission(ctx, entry, &w.Pass); err != nil {
+		if errors.Is(err, transport.ErrBusy) {
+			r.handovers.noteWrite(&entry)
+		}
+		return wire.Written{}, err
+	}
+	if err := r.noteBackdated(entry, w); err != nil {
+		return wire.Written{}, err
+	}
+	if record.Kind == posting.Post {
+		r.lastWrite.Store(&wire.Write{Shard: w.Shard, Record: record.Raw, Pass: w.Pass})
+	}
+	if entry.IsAtAuthor() {
+		if r.lacksPostOf(&entry) {
+			if w.OffersPost && summons.Compelled(ctx) == nil { // a jury would take that for an excuse
+				return wire.Written{Outcome: wire.Wanted}, nil
+			}
+			r.inheritWithWrite(ctx, &entry, w.Post)
+		}
+		written, err := r.swap(entry)
+		return r.withUncleared(written, entry), err
+	}
+	replaces := record.Kind == posting.Tombstone && r.holds(entry.Key())
+	if err := r.keep([]shard.Entry{entry}, false); err != nil {
+		return wire.Written{}, err
+	}
+	return wire.Written{Outcome: wire.Stored, Replaced: replaces}, nil
+}
+
+// withUncleared adds the earlier versions that a rename or delete has yet to displace under their terms. Any
+// quorum has one of the three replicas that owe this, so no later write is saved before it is done.
+func (r *Replica) withUncleared(written wire.Written, e shard.Entry) wire.Written {
+	if written.Outcome == wire.Stored {
+		written.Others = append(written.Others, r.uncleared(&e)...)
+		written.Others = written.Others[:min(len(written.Others), wire.MaxOthers)]
+	}
+	return written
+}
+
+// swap stores a record in its author's shard and names the version that it met. Of two that were admitted side
+// by side, such as two renames or a post and its delete, one thus learns of the other, and clears the loser's terms.
+func (r *Replica) swap(entry shard.Entry) (wire.Written, error) {
+	written, key := wire.Written{Outcome: wire.Stored}, entry.Key()
+	err := r.keepIf([]shard.Entry{entry}, false, func(tx store.Writer) error {
+		if held := shard.Value(tx.Get(store.Postings, key[:])); held != nil {
+			written.Others = [][]byte{bytes.Clone(held.Record())}
+		}
+		return nil
+	})
+	return written, err
+}
+
+func (r *Replica) holds(key shard.Key) bool {
+	value, _ := r.stored(key)
+	return value != nil
+}
+
+// recent reports whether a post is dated about now, as opposed to imported from the past.
+func (r *Replica) recent(id posting.ID) bool { return r.Clock.Now().Sub(id.Time()) < 5*time.Second }
+
+// fellowPatience is how long a replica that is serving a writer waits for its fellows.
+func (r *Replica) fellowPatience() time.Duration {
+	return max(400*time.Millisecond, 4*r.Endpoint.TypicalRTT())
+}

@@ -1,0 +1,52 @@
+package upgrades_test
+
+import (
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/node"
+)
+
+// testdata/make-outbox tells the story of these folders.
+func TestTheLaterReleasesPendingWritesAreSaved(t *testing.T) {
+	for _, release := range []string{"second-release", "third-release", "fourth-release"} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			unpack("testdata/"+release+".tar.gz", dir)
+			receipts := printed[api.Receipt](dir, "receipts.jsonl")
+			kept, waiting, afterItsPurge := receipts[0], receipts[4], receipts[5]
+			synctest.Test(t, func(t *testing.T) {
+				w, ahead := NewWorld(t, 0, 0), time.Until(kept.Time.Add(time.Hour))
+				for i := range 3 {
+					addr := netip.MustParseAddrPort(fmt.Sprint("127.0.0.1:2310", i))
+					host := Must(w.Net.AddAt(addr, simnet.Link{Delay: 5 * time.Millisecond}))
+					running := Must(node.Start(w.Ctx, node.Config{
+						Store: Must(store.Open(filepath.Join(dir, fmt.Sprint(i), "store.db"), store.Options{})),
+						Conn:  host.Listen(), Wall: func() time.Time { return time.Now().Add(ahead) },
+					}))
+					w.Peers = append(w.Peers, &Peer{Node: running, Host: host, Disk: simdisk.NewDisk(), Up: true})
+				}
+				w.Settle()
+				if release == "second-release" { // which did not note whether a purge that was polled had ended
+					Must(w.Peers[0].Confirm(w.Ctx, w.ExpectHeld(w.Peers[0], api.ByCopy)[0].ID))
+				}
+				w.Drain(w.Peers[0])
+				time.Sleep(Due)
+				w.Expect("storm", kept, waiting, afterItsPurge)
+				if found := Must(w.Peers[1].People(w.Ctx, api.Request{Query: "egret"})); len(found.Results) != 1 {
+					t.Errorf("the pending profile: %+v", found)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,59 @@
+package writes_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/net/transport"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// displaceUnheard has a laptop save a payload while a phone's bio is on its way. The phone crashes before it hears
+// which version its own has displaced, and is away during meanwhile.
+func displaceUnheard(w *World, meanwhile func()) api.Profile {
+	var cutOff atomic.Pointer[Peer]
+	saved := make(chan struct{})
+	w.InterceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
+		write, _ := request.(wire.Request[wire.Write])
+		device := cutOff.Load()
+		if device == nil || !strings.Contains(string(write.Body.Record), "wades") {
+			return next()
+		}
+		Offline(device, true)
+		<-saved
+		_, _ = next()
+		return nil, transport.ErrSilent
+	})
+	phone := w.Phone()
+	laptop := w.LaptopOf(phone)
+	key := Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "heron"})).Key
+	time.Sleep(Due)
+	Must(laptop.Profile(w.Ctx, key))
+	cutOff.Store(phone)
+	time.AfterFunc(2*time.Millisecond, func() { _, _ = phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("wades")}) })
+	state := Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Payload: new([]byte("grey"))})).State
+	close(saved)
+	time.Sleep(Due)
+	if shown := Must(laptop.Profile(w.Ctx, key)).Results[0]; state != api.Saved || len(shown.Payload) > 0 {
+		w.T.Fatalf("the laptop's edit is %s, and has not been displaced", state)
+	}
+	cutOff.Store(nil)
+	w.RestartOffline(phone, 0)
+	meanwhile()
+	Offline(phone, false)
+	w.Drain(phone)
+	return Must(laptop.Profile(w.Ctx, key)).Results[0]
+}
+
+func TestAnEditTakesInWhatItDisplacedThoughItsDeviceMissedTheAnswer(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		if shown := displaceUnheard(w, func() {}); shown.Bio != "wades" || string(shown.Payload) != "grey" {
+			t.Errorf("the bio is %q and the payload %q", shown.Bio, shown.Payload)
+		}
+	})
+}
