@@ -1,5 +1,5 @@
 // Tells a result that cannot match its query. A peer also finds other spellings of a word, so these rules are looser:
-// whatever a peer finds must pass. docs/gateway.md says what they let through.
+// whatever a peer finds must pass. docs/build/gateway.md says what they let through.
 import { maybe, no, parseQuery, signOf, yes } from "./query.mjs";
 import { fold, hasWhole, read, respell, surelyHas, wordsIn } from "./words.mjs";
 

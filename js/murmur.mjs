@@ -1,5 +1,5 @@
 // A client for a Murmur gateway, which it does not trust: it checks what it is shown, and what it is asked to sign.
-// It needs Web Crypto with Ed25519, and nothing else. docs/gateway.md shows its use.
+// It needs Web Crypto with Ed25519, and nothing else. docs/build/gateway.md shows its use.
 import { matcher, mayBeNamed } from "./matching.mjs";
 import {
   base64Of,
@@ -250,7 +250,7 @@ export class Gateway {
   };
 
   /**
-   * Yields the events of a live search, as docs/api.md lists them. It ends after a final error event, or else throws.
+   * Yields the events of a live search, as docs/build/api.md lists them. It ends after a final error event, or else throws.
    * The event "rejected" stands for a post that is left out.
    * @param {string} query
    * @param {{signal?: AbortSignal, resume?: string}} [options]

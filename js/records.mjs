@@ -1,4 +1,4 @@
-// Reads the bytes that an author signs. The layout is under "Records" in docs/protocol.md.
+// Reads the bytes that an author signs. The layout is under "Records" in docs/design/protocol.md.
 
 export const kinds = { post: 1, tombstone: 2, profile: 3, permit: 5 };
 

@@ -1,6 +1,6 @@
 /*
  * Leases and replica changes for one key and one post, with sets of three and
- * a quorum of two. docs/model.md explains the rules and the bounds.
+ * a quorum of two. docs/verify/model.md explains the rules and the bounds.
  *
  * Property: a peer that answers without the partial flag holds the post if the
  * post was saved before that peer's lease began.

@@ -1,6 +1,6 @@
 /*
  * Re-forming and merging, for one range and one post, with sets of three and a
- * quorum of two. docs/model.md explains the rules and the bounds.
+ * quorum of two. docs/verify/model.md explains the rules and the bounds.
  *
  * The peers are the first that follow the range, in ring order. A cut parts them
  * into the far side, which re-forms the set and saves the post, and the near side,

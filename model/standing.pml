@@ -1,5 +1,5 @@
 /*
- * Standing by dynamic voting, through a sequence of cuts. docs/model.md explains the
+ * Standing by dynamic voting, through a sequence of cuts. docs/verify/model.md explains the
  * rules and the bounds.
  *
  * The network is four or five blocs of peers. A bloc's peers share their fate and act as one,

@@ -1,6 +1,6 @@
 /*
  * More members vote than store. One key and one post, with sets of three voters of which the first is the only
- * replica: that stands for any three of five who save a write. docs/model.md explains the rules and the bounds.
+ * replica: that stands for any three of five who save a write. docs/verify/model.md explains the rules and the bounds.
  *
  * Property: a peer that answers without the partial flag holds the post if the
  * post was saved before that peer's lease began.

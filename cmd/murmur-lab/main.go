@@ -1,5 +1,5 @@
 // Murmur-lab runs many real peers, treats them badly, and checks every answer.
-// See docs/lab.md.
+// See docs/verify/lab.md.
 package main
 
 import (

@@ -19,7 +19,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/text"
 )
 
-// The defaults make a test of some seconds. docs/operating.md has the command for a large run.
+// The defaults make a test of some seconds. docs/operate/operating.md has the command for a large run.
 var (
 	peerCount   = flag.Int("peers", 10, "peer processes in TestSearchesAgreeWithBruteForce")
 	postCount   = flag.Int("posts", 300, "posts to publish")

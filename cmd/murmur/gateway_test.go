@@ -54,7 +54,7 @@ func TestTheJavaScriptModuleUsesAGatewayAndCatchesItsLies(t *testing.T) {
 func TestAGatewayServesOnlyReadsAndSignedWrites(t *testing.T) {
 	t.Parallel()
 	host, gateway := newGateway(t)
-	description, err := openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml")
+	description, err := openapi3.NewLoader().LoadFromFile("../../docs/build/openapi.yaml")
 	check(t, err)
 	documented := readFile(t, "../../docs", "gateway.md")
 	for path, item := range description.Paths.Map() {

@@ -27,7 +27,7 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	server := httptest.NewServer(httpapi.Handler(httpapi.Config{Peer: network.Peers[0].Client(), Token: "token", Routes: network.Routes()}))
 	defer server.Close()
 
-	description, err := openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml")
+	description, err := openapi3.NewLoader().LoadFromFile("../../docs/build/openapi.yaml")
 	check(t, err)
 	description.Servers = nil
 	router, err := legacy.NewRouter(description)

@@ -15,7 +15,7 @@ async function search(dir, query) {
   return body;
 }
 
-// The layout is under "Records" in docs/protocol.md.
+// The layout is under "Records" in docs/design/protocol.md.
 function contentOf(signed) {
   const kindAt = 22, headerBytes = 55, nonceBytes = 8, timeAndSaltBytes = 16;
   const format = signed[kindAt] >> 4;

@@ -10,7 +10,7 @@ import (
 )
 
 // A peer shares its device and is mostly idle. Every further thread costs memory and wakes
-// up to look for work; journal/process.md has the measurements.
+// up to look for work; journal/measurements/process.md has the measurements.
 const (
 	nodeThreads = 1
 	// So small a heap is collected so often that a busy peer would spend a fifth of its time on that.

@@ -8,7 +8,7 @@ import (
 
 // By default nginx sends the gateway's own address, which always passes the check of hosts.
 func TestTheManualsNginxPassesOnTheCallersHost(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/gateway.md")
+	page, err := os.ReadFile("../../../docs/build/gateway.md")
 	if err != nil {
 		t.Fatal(err)
 	}

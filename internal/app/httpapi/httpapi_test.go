@@ -284,7 +284,7 @@ func TestFolderLeadsToTheServerWhileItRuns(t *testing.T) {
 }
 
 func TestEveryRouteIsInTheOpenAPIDescription(t *testing.T) {
-	description, err := openapi3.NewLoader().LoadFromFile("../../../docs/openapi.yaml")
+	description, err := openapi3.NewLoader().LoadFromFile("../../../docs/build/openapi.yaml")
 	if err == nil {
 		err = description.Validate(t.Context())
 	}

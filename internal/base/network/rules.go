@@ -62,7 +62,7 @@ type Rules struct {
 	// lookups are divided among as many contacts.
 	Far, Wide bool
 	// SmallShards makes shards split and get lanes early, so that a test meets hand-overs with a sixteenth of the posts.
-	// It makes deep searches slow: see journal/shard-size.md.
+	// It makes deep searches slow: see journal/decisions/shard-size.md.
 	SmallShards bool
 }
 

@@ -3,7 +3,7 @@
 //
 // It lets everything in until a crowd of searches has been slow. It then goes by the rate at which searches end
 // in time: it admits a little more than that rate, and only as many at once as that rate can finish in time.
-// Neither bound does without the other; see journal/shedding.md.
+// Neither bound does without the other; see journal/decisions/shedding.md.
 package turnstile
 
 import (

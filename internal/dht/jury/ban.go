@@ -3,7 +3,7 @@
 //
 // A writer that a replica ignores has a neighbour of the replica summon it with the same request. If it
 // ignores that too, each of its Size nearest members tries for itself, and votes. Their votes make a
-// Ban, which every table checks and obeys. docs/serving.md gives the argument.
+// Ban, which every table checks and obeys. docs/design/serving.md gives the argument.
 package jury
 
 import (

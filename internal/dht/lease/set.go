@@ -4,7 +4,7 @@
 //
 // Each peer names the set of voters that its own view gives, and remembers every set it has named and not yet
 // retired. A set is closed once most of its voters name the new set, so that it can renew no lease. It is retired
-// once most of its replicas have been copied too. docs/replication.md gives the argument.
+// once most of its replicas have been copied too. docs/design/replication.md gives the argument.
 package lease
 
 import (

@@ -1,6 +1,6 @@
 // Package overlay knows who is where. It keeps a table of the members in this peer's
 // neighbourhood and a few contacts in every other, finds the replicas of any position in one
-// round trip, and tells whether this peer is on the large side of a cut. docs/overlay.md
+// round trip, and tells whether this peer is on the large side of a cut. docs/design/overlay.md
 // describes the protocol.
 package overlay
 

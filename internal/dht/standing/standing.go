@@ -4,7 +4,7 @@
 // A peer is Whole with the votes of 62% of its baseline and Split with a majority, so only one side of
 // a cut goes on. That needs both sides to mean the same baseline. So a member joins or
 // leaves it only once 62% of it have seen the change, and a voter that has seen a member leave no
-// longer votes for it. docs/cuts.md gives the argument, and model/standing.pml checks it.
+// longer votes for it. docs/design/cuts.md gives the argument, and model/standing.pml checks it.
 package standing
 
 import (

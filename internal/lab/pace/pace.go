@@ -1,5 +1,5 @@
 // Package pace moves the slowed clocks of a run's machines in common steps, as fast as the slowest can follow.
-// Between two steps they may all pause to collect garbage. See docs/lab-clock.md.
+// Between two steps they may all pause to collect garbage. See docs/verify/lab-clock.md.
 package pace
 
 import (

@@ -14,7 +14,7 @@ import (
 // Kind is a kind of fault.
 type Kind string
 
-// The kinds of fault. docs/lab.md describes each.
+// The kinds of fault. docs/verify/lab.md describes each.
 const (
 	KillTwo         Kind = "kill-two"
 	KillTwoChanging Kind = "kill-two-changing"

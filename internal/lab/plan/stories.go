@@ -18,7 +18,7 @@ type story struct {
 	tell func(*sequence)
 }
 
-// stories are dealt to the seeds in turn. docs/lab.md describes each.
+// stories are dealt to the seeds in turn. docs/verify/lab.md describes each.
 var stories = []story{
 	{"growing", (*sequence).growing},
 	{"waking", (*sequence).waking},

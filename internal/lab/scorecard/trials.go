@@ -1,5 +1,5 @@
 // Package scorecard runs a fixed set of the lab's scenarios side by side, and sums them up in one table.
-// See docs/scorecard.md.
+// See docs/verify/scorecard.md.
 package scorecard
 
 import (

@@ -20,7 +20,7 @@ type Sample struct {
 	Share float64
 }
 
-// Samples lists the ladder's rungs and the pairs. journal/lab-full-size.md derives their shares.
+// Samples lists the ladder's rungs and the pairs. journal/decisions/lab-full-size.md derives their shares.
 var Samples = []Sample{
 	{"list of 1,000", "rung1000", 1_000, 0.0640},
 	{"list of 3,000", "rung3000", 3_000, 0.0538},

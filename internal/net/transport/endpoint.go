@@ -2,7 +2,7 @@
 //
 // There is no handshake: two peers derive their keys from their IDs, so a first contact takes
 // one round trip. Callers own every timer and drive all recovery from loss; a server only
-// reacts to datagrams. docs/transport.md describes the protocol.
+// reacts to datagrams. docs/design/transport.md describes the protocol.
 package transport
 
 import (

@@ -1,5 +1,5 @@
 // Package upload decides what a peer sends now, what waits, and what is turned away. It does no I/O and
-// reads no clock. docs/overload.md explains it.
+// reads no clock. docs/design/overload.md explains it.
 package upload
 
 import (

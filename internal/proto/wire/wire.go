@@ -1,5 +1,5 @@
 // Package wire declares the requests that readers, writers and replicas send to each other.
-// docs/protocol.md describes them.
+// docs/design/protocol.md describes them.
 //
 // Fields go by number. A peer skips those that it does not know and takes missing ones as zero, so a
 // new field takes the next number, and its zero must mean what peers did without it. A number is never

@@ -1,5 +1,5 @@
 // Package sieve is a replica's own index of the other terms of a shard's posts. It is never sent, and any part of it
-// may be missing: a scan then looks at each entry there. docs/storage.md gives the reasons and the costs.
+// may be missing: a scan then looks at each entry there. docs/design/storage.md gives the reasons and the costs.
 //
 // A block describes every entry of one shard between two IDs, and knows each by its place, 0 being the highest.
 // Whoever changes a shard's entry must call Forget in the same update. A block's parts are in the table store.Sieves:

@@ -1,12 +1,0 @@
-# Without times of birth, `chown -R` makes a folder pass for a copy
-
-Open. Found by an independent, model-run test of the operator's tools.
-
-**How it shows.** Five folders lie on a file system that keeps no times of birth. All peers stop, `chown -R` runs, and all start. Answers are partial for a day.
-
-**Cause.** There [the folder's mark](bug-restored-together.md) goes by its change time, which a change of owner moves.
-
-**Why it stays.** The change time is the only thing that such a system keeps and no copy can bring back. `cp -a`, `tar` and `rsync -a` restore the other times, and a restore in place can reuse the inode.
-Going by those would lose posts with no flag after a restore, to spare a flag after a `chown`. The log now says when a folder is taken for a copy, and the manual names the case.
-
-**Test.** `TestKnownBugWithoutTimesOfBirthChownMakesACopy` hides the time of birth, and is expected to fail.

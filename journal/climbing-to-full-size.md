@@ -1,183 +1,0 @@
-# Climbing to full size
-
-Each run on several machines has its question here, written before it began. A size is tried only once the one below it has passed.
-
-## 20,000 peers on four machines of 8 cores
-
-**Questions.** Does the clock that follows the load stay valid across real machines, in every stage? Do reads that contacts start keep their gain where tables are sparse and words have relays? Which causes make posts slow at this size?
-
-    murmur-lab run storm --peers 20000 --seed 9001 --slow auto --for 45s --posts posts.jsonl.gz --hosts ... \
-        --set data=20 --set disks=memory --set warmup=30s --set settle=45s --set audit-posts=100 --set audit-searches=10
-
-**Answers,** at 86c3a8f2. It was valid in every stage, slowed 4.0 times in the traffic, and took 8 minutes and under 5 core-hours. All promises were kept.
-Searches took 151 / 368 ms and 42 kB, with 0.11% flagged and no silent gap. Posts took 678 ms at the median and 6.4 s at the p95, and 184 kB.
-
-## 100,000 peers, with the hashtag at its absolute rate
-
-**Questions.** The last such run, at 4aacf34, had a p99 of 1,250 ms and a third of its posts over 2 s, and its audit was starved. Are the promises kept in a valid run?
-What fails first at 12,000 searches a second for one tag, which no smaller network can carry? Why did 43% of the late shards name no replica?
-
-**Answers,** at e0355cc2 with seed 9002, on 30 machines of 8 cores. It was valid in every stage, slowed 6.6 times in the traffic, and took 17 minutes and 66 core-hours (78 with the machines' start).
-
-**It failed.** In the audit 57 flagged answers lacked a saved post, and two writes were still pending. One answer of 864,112 had a silent gap, within the allowance for hostile peers.
-
-- The 57 were searches for "the", "a", "i", "this" and "my". Their lanes fell silent when the traffic ended, and a reader ran to its deadline through hundreds of empty ones.
-- Searches took 149 / 1,250 ms and 50 kB, with 4.3% flagged. Before the event the p99 was about 500 ms. In the flare's first 3 s, 34 to 47% of all searches were flagged.
-- Words in 0.5 to 3% of the posts, and pairs with lanes, had p99s of 868 to 1,450 ms. Later pages were flagged 15% of the time.
-- Posts took 1,038 ms at the median and 14.8 s at the p95, with 194 kB and 125 lookups. 17% took over 2 s before the event, and 32% over the run. 69 ranges were stuck for over 10 s.
-- A storing peer's upkeep was 60 kbit/s, and members far from the tag's home sent 330 to 500 kbit/s. The tag's absolute rate is four times the share that a peer would have among 400,000.
-
-## 100,000 peers again
-
-Since that run, shards hold 65,536 posts with a quarter as many lanes, holders sign the pages that relays pass on, and gates' lists keep members that nap.
-
-**Questions.** Does the audit pass? Is the flare's onset whole, as it now is on 900 peers? Can a home bear 70 posts a second, and a lane 120, when every writer is a stranger?
-
-**Answers,** at 366f5390 with seed 9003. It was valid in every stage, slowed 7.3 times, and took 15 minutes and 51 core-hours. **It failed again.**
-
-- The onset is whole: 0.6% flagged in its first second. Searches took 134 / 576 ms and 42 kB, with 0.62% flagged. Before the event they took 142 / 400.
-- Homes and lanes do not bear those rates. Posts took 971 ms at the median and 27 s at the p95, though they cost 160 kB. The terms that held them up were "a", "the", "to", "my" and "at", several with every replica awake. 28 writes were pending in the audit, 23 of them for "we".
-- 20 flagged answers of the audit lacked a post. Those that we read were for the commonest words, in its first 0.1 s.
-- One answer of the audit showed four deleted posts. Three of its five responders were hostile.
-- 22 answers had a silent gap, within the allowance. Those that we read were all for one prefix, for which only three hostile replicas had answered.
-
-## 100,000 peers with half those rates
-
-**Question.** With a home of 40 posts a second and lanes of 60, are posts saved as soon as in the first run, and do searches keep their gain? No smaller network has so many strangers write to one word. The seed is the same.
-
-**Answers,** at f5461975, which also paces by the link and opens lanes after a surge of 100. It was valid in every stage, slowed 8.8 times, and took 57 core-hours. The halved rates stay. **It still failed.**
-
-| Home; lane | Searches, ms | Flagged | Saved, p50 / p95 | Over 2 s | Pending, lacking, deleted in the audit |
-|---|--:|--:|--:|--:|--:|
-| 70; 120 | 134 / 576 | 0.62% | 0.97 / 26.8 s | 36% | 28, 20, 4 |
-| 40; 60 | 133 / 575 | 0.53% | 0.83 / 10.8 s | 22% | 8, 10, 1 |
-
-The price shows in the scorecard's pairs, whose p99s are near 1,400 ms. With 120 they were 570 to 810 in other runs.
-
-What is left, worst first:
-
-1. "day" again showed a deleted post. Its home has three hostile holders. This run predates [the rule of four pages](bug-three-hostile-replicas.md), which may or may not be the cure.
-2. The five pending writes that we read all waited for one set, with two liars and an honest replica that did not acknowledge.
-3. The audit's first searches for the commonest words are flagged. Their lanes have fallen silent, so no relayed page proves itself.
-4. 2,628 posts were not admitted after 2 s, and 3,092 had a shard with no known replica.
-5. The tag with a word has a p99 of 1,450 ms. Before the event all searches take 142 / 430.
-6. A post makes some 125 lookups. The fullest store is 13 times the mean, with 20 posts a peer.
-
-## A storm of censuses on 4,200 peers
-
-At 7b560ea4, two of the scorecard's three storms never finished their recovery, and seed 1 did so again. Each had six cores. From about 10 s after the sleepers woke, the clock slowed to a thirtieth and the heap doubled.
-A dump of the goroutines had 1,743 members in a census, with 56,310 calls out. Their traffic had kept the promises, at 132 / 284 and 136 / 308 ms. Three runs of seed 5101 on 32 cores finished, and so did those of 100,000 peers. [The cause](census-cost.md) was in the peers.
-
-## 100,000 peers with the rule of four pages
-
-**Questions.** With seed 9003 again, "day" has the same three hostile holders: does the rule of four pages keep its deleted posts away? Which sets, gates and lanes hold up the slow posts and searches, peer by peer?
-The earlier runs' traces were not kept, and no smaller network has shown either fault.
-
-**Answers,** with the peer of fe2c7ffa and receipts that name their obstacles. It was valid in every stage, slowed 6.4 times, and took 43 core-hours (65 as held). **It failed.**
-
-- No whole answer showed a deleted post. But 18 flagged ones of the audit did, all from later pages of the commonest words, and 37 lacked a saved post. Searches took 134 / 545 ms.
-- Five writes stayed pending, four of them at one author's shard. One range of 50,000 was stuck from the start to the end, with one hostile member among ten, and stayed so after its sleepers had woken.
-- Posts took 0.87 / 16.8 s. The earlier labels had misled: "no known replica" only meant no acknowledgement. Of the slow posts with one obstacle, 8,200 waited for a lane's or a home's upload, 4,700 for silent replicas and 1,400 for their gates. Contacts held up about 200.
-- During the event, 6,500 members within 10,000 places of the tag's home sent 400 to 550 kbit/s on average, much of it as relays.
-
-## 100,000 peers with folded lanes
-
-Since the last run, lanes fold back into a cool home, copies have an upload share of their own, fellows deliver late writes, false votes evict nobody unasked, and a page speaks for a post only by listing it.
-
-**Questions.** On a new seed, does the audit pass? Do the commonest words fold within the 45 s before it? Is any range still stuck, and what holds posts up now?
-
-**Answers,** at 979b6906 with seed 9004. It was valid in every stage, slowed 7.5 times, and took 54 core-hours (66 as held). **All promises were kept.** One answer of 859,879 had a silent gap, within the allowance for hostile peers.
-
-- Posts took 0.79 / 4.7 s, from 0.87 / 16.8. Upkeep fell from 52 to 42 kbit/s.
-- Searches took 134 / 575 ms, and 0.56% were flagged. The tag with a word fell from a p99 of 1,250 ms to 624.
-- 2,420 flagged answers lacked a post, three times as many as before. Most were for "the" and the tag, in spells of a second or so in which their relays had no page that proved itself.
-
-## 400,000 peers
-
-**Questions.** Does the brief's own size keep the promises, with 5,000 posts and 30,000 searches a second? The common words get four times the posts of any run so far, and four times as many sets have three hostile holders.
-Does the lab stay valid on 128 machines, and what does a run cost?
-
-**No answer.** The run, at f282243d with seed 9005, went through its traffic, recovery and audit. The machines' time ran out while machine 0 was fetching the others' summaries, and the records went with them.
-It took 49 minutes of 128 machines, or 868 core-hours, against an estimate of 350. All that is left is machine 0's progress lines, which no checker has judged:
-
-| Stage | Took, min | Slowed | Machine 0's answers that were flagged |
-|---|--:|--:|--:|
-| Preparing; the slowest two machines took three times as long as machine 0 | 5 | | |
-| Start and warm-up | 8 | 4 to 80 | 28 of 3,464 |
-| Traffic before the event | 5 | 17 to 25 | 19 of 3,973 |
-| The event | 12 | 19 to 31 | 222 of 10,724 |
-| Recovery | 12 | 6 to 37 | |
-| Audit | 4 | 6 to 12 | none of 129 |
-| Checking, unfinished | 3 | | |
-
-Machine 0 never starved, and held 13.7 GB at most. The event's 2% of flags are four times the target.
-
-**Why it cost so much.** A third of the machines lost 25 to 60% of their processor time to their hosts, and the common clock follows the worst. Machine 0 was about a quarter busy. On 30 machines the same peers a machine were slowed 7.5 times.
-
-**What we did wrong.** The factor was plain six minutes into the warm-up, and the sum then left no margin. We went on for the audit's sake. An interrupt at the end of the traffic would have given the waits, and any summary could have been copied as soon as it was written.
-
-**Next time.** Time the machines together under load, and replace or leave out the slow ones before preparing. Keep each machine's summary as it is written, since `murmur-lab merge` needs nothing else. Stop at once if the first ten seconds of traffic put the end beyond two thirds of the time.
-
-## The price of listing
-
-At 4fadd76b the scorecard's pair with the 100th word had 15.9% of its 150 or so answers flagged, against 3.3% at 7b560ea4. With `leastSupport` taken out it was 3.3% again, in one run of the same seed.
-The rule stays, since without it liars show deleted posts. A guess, not checked: while a home drains into its lanes, honest pages differ on what they still list, and a hand-over no longer excuses that.
-
-## 400,000 peers on chosen machines
-
-**Questions.** The same as before, which got no answer. Two things change. Machines that lose much of their processor time under load are left out before the run.
-And the clock aims at a wait of 1.5 ms on the slowest machine, not 0.5: on 30 machines that gave a mean of 0.12 ms over all of them, a quarter of an idle machine's. The limits for a valid run stay.
-
-**Answers,** at 51235a6d with seed 9006. Of 128 machines, 20 lost 2 to 15% of their processor time in ten busy seconds, and were given back. On the other 108 the run was valid in every stage, slowed 8.1 times.
-It took 20 minutes and 237 core-hours in its stages, or 333 as held. This day's machines were better than the last, so the two changes' gains are not known apart. **It failed.**
-
-- In the audit, 59 flagged answers of 13,980 lacked a saved post. The five that the report kept were all for "the", which had fallen silent 56 s before. Its home was busy, and readers then ran out of time among its lanes.
-- No write was pending, no deleted post was shown, and 8 answers of 2,336,466 had a silent gap. The five that the report kept each had three hostile replicas.
-- Searches took 147 / 813 ms and 68 kB. 0.92% were flagged, and 0.50% lacked a post.
-- Rare words, in under 0.01% of posts, had p99s of 341 to 356 ms. First pages of words in over 10% made up 3,854 of the 8,884 flagged answers that lacked a post, in two spells.
-  On machine 0 those were all for "the", whose relays stood still together on one page, while those of "to" and "a" stayed fresh.
-- Posts took 0.78 / 4.2 s and 161 kB. 79 of 200,000 ranges saved nothing for over 10 s.
-
-## Real faults on 20 machines
-
-**Questions.** On one machine the lab only imitates cuts and losses of power. With real files, do the promises hold if machines are cut off, lose their unsynced writes and are destroyed during the event? How long do searches and posts then wait?
-
-**Answers,** at 7fcb1182, with the storm on 2,000 peers in real time. Three machines were cut off for 25 s, two lost power for 8 s, and two were destroyed.
-No saved post was lost, and the slowest answer took 1.5 s. But **one range never saved again,** so nine writes were pending in the audit. Two of its replicas had re-formed the set, while the others went on with the voters' leave.
-With four cores each, the machines were also late during the faults. The lab counts a real cut's datagrams as lost, so it calls any such run starved.
-
-**Again,** at f43f7a9a with the same seed, on machines of 8 cores. We had not timed them first, and two lost half of their processor time to their hosts, which was in effect a fourth fault.
-It was much worse: 252 answers took over 2 s, and 417 writes stayed pending. At least 59 ranges saved nothing until the end. One had all five replicas up and re-formed for three minutes.
-So the mended rule does not cover every case, and this run cannot say whether it is better or worse than the old one.
-
-The runs showed one and two silent gaps, all in searches for people with honest responders. The seed's traffic has both people renamed earlier by a machine that was destroyed with its record, so the answers were probably right.
-
-## Every size with one commit
-
-Since the last run of 400,000, lanes [fold without the few that do not answer](folding-lanes.md), a term's plain page [has its own ration of reads](side-queries-starve-the-tree.md), and ranges with hostile voters [save on the votes that they have](voters.md).
-
-**Questions.** With seed 9006 again, does the audit pass, and are the spells gone? No smaller network showed the audit's failure until a dead lane was planted in it, so only this run can tell whether that was the cause.
-How much do waits and bytes grow from 2,000 peers to 20,000, 100,000 and 400,000 with the same code? Does the range that the real faults stopped now save again?
-
-**Answers,** at f43f7a9a. [The manual](../docs/performance.md#the-storm) has the figures. 2,000, 20,000 and 100,000 peers kept the promises. **400,000 failed, by four writes.** It took 239 core-hours in its stages.
-
-| Seed 9006 | Searches, ms | Flagged | Lacking a post | Saved, p50 / p95 / p99, s | In the audit: lacking, pending |
-|---|--:|--:|--:|--:|--:|
-| 51235a6d | 147 / 813 | 0.92% | 0.50% | 0.78 / 4.2 / 13 | 59, 0 |
-| f43f7a9a | 145 / 578 | 0.40% | 0.09% | 0.79 / 4.8 / 17 | 0, 4 |
-
-- The audit's searches were all complete, and the spells are gone: first pages of the commonest words lacked a post 7 times, from 3,854.
-- Their price shows where several words are all in over 10% of posts: 8.5% of those were flagged, from 3.9%, and their median rose from 344 to 501 ms. Posts were a little slower too, and we did not trace why.
-- All four pending posts waited for "the", three of them at one set that is not its home, and so a lane. Two of its replicas were replaced at 39 and 45 s, and the newcomers took until 67 and 73 s to write.
-  The slowest saved posts, up to 89 s, also waited for that word. Our reading is that the lane's backlog drained slowly, since writers pause for up to 20 s at swamped replicas. The first run's last posts were saved seconds before its audit, so it had no margin either.
-- Nine answers had a silent gap. The five that the report kept each had three hostile replicas.
-
-**Why the p99 stays far from 300 ms.** Of the searches over 400 ms:
-
-| Searches | Count | Why |
-|---|--:|---|
-| Several words, or the tag and one, all in over 0.5% of posts | 22,000 | They read lanes, which takes a second round of lookups. Their medians are about 300 ms. |
-| People | 7,000 | Common names' lists have split, and their holders are busy. Reading the last word's list on a tie gained little: the p99 went from 1,156 to 1,091 ms. |
-| The hot tag | 4,500 | Relays near its home are short of upload. |
-
-The first row alone is over 1% of all searches, so no hedge can meet the target. Words need fewer lanes, or a way to reach them in one round trip.

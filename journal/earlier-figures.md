@@ -1,148 +1,0 @@
-# Figures from before the runs of full size
-
-Replaced by [today's figures](../docs/performance.md). These are of the commits that they name, and most predate wire version 3.
-
-## One term at its full-size rate
-
-Each is one run in virtual time at dfaea4c. `flare` has 1,000 peers, whose contacts see as few of a term's lookups as among 400,000. The other peers' load is not that of full size.
-
-| | Saved, p50 / p95, s | The term's searches, p50 / p99, ms | Flagged | Newest result, p99, s | Busiest upload, kbit/s |
-|---|--:|--:|--:|--:|--:|
-| `flare --seed 3`: a new tag, 1,500 posts a second, and 12,000 searches a second for 0.4 s | 0.39 / 0.94 | 190 / **450** | 1 of 9,700 | 2.2 | 852 |
-| A tag that already has a page of posts, with 6,000 searches a second for 0.3 s (seed 2, tuned on) | 0.42 / 0.93 | **251 / 1,251** | **3%** | 2.6 | 712 |
-| A word with 1,500 posts and 150 searches a second, doubled after 4 s (seed 3) | 0.33 / 0.60 | 146 / 310 | none | | 894 |
-| A word with 1,200 posts and 300 searches a second, `stalls=5%` and `hostile=5%` (seed 7) | 0.34 / 0.96 | 153 / **411** | none | | 896 |
-| The same with 1,000 posts a second, and `sleepers=15%` too (seed 8, 9c6210d) | 0.36 / 2.0 | 151 / **744** | 3 of 3,600 | | 879 |
-| `hot --mode virtual --peers 500 --for 24s --set cold=on --set data=20`, real posts, seeds 11 and 12; searches of the first 10 s | 0.44 / 1.5; 0.41 / 0.99 | 151 / 361; 146 / 323 | 2 of 20,800 | 2.3; 2.0 | 918; 882 |
-
-All kept the promises. The middle four are `flare` with other `surges`. Bold figures miss their targets, mostly in a flare's first second. [The journal](notices.md) has the same runs before notices.
-
-## Huge terms and churn
-
-| Run | Result |
-|---|---|
-| `calm --mode virtual --peers 1000 --for 80s --set long-lists=2 --set audit-pages=0 --set cold=on` | Two lists of a million paged to their ends, with no gap or repeat. The fullest store is 2.0 times the mean. |
-| `calm --peers 200 --load 5 --for 120s --set long-lists=2 --set cold=on`, six cores | 224 deep searches: 378 / 702 ms, against a target of 1 s |
-| `hot --mode virtual --peers 20000 --load 1 --for 21s --set event=absolute --set data=2` (ee6ac09, [ticking build](../docs/lab.md#large-runs-in-virtual-time)): 14 s of event | Promises kept. Busiest upload 948 kbit/s. Hot tag 407 / 1,251 ms; 13% flagged, and 0.78% lack a due post. Saved after 6.3 s at the median. |
-| `churn --strict --mode virtual --peers 200 --load 1 --for 15m`, seeds 41 to 43 (5c03b2a) | All pass, and each loses storing peers. Repair is 0.67 to 1.35 times the bytes lost, five copies are back in 16 s at most, and churn raises the search p99 by up to 8%. |
-
-The next runs are `churn --mode virtual --load 0.25 --for 1h --set steady=0s`, with `sleepers=15%` and `stalls=5%` for naps. Those with [`stand-ins=on`](../docs/lab.md#cold) have `--load 0.1`, and the last two `--load 1` for 4 or 5 minutes.
-All kept the promises. A network that has never napped first [grows from seven copies to eleven](repair.md#the-spread-with-naps), and misses both targets while it does.
-
-| Peers, posts each | | Repair against bytes lost | Slowest return to five copies |
-|---|---|--:|--:|
-| Target | | 1.5, or 4 with naps | 60 s |
-| 2,000, 40 (ee5700b) | departures | 1.02 | 23 s |
-| 300, 375 | departures | 0.88 | 22 s |
-| 500, 375 | naps, with stand-ins | 0.91 | 37 s |
-| 300, 375 | naps, with stand-ins, three runs of 25 minutes | 0.69 to 1.16 | 20 to 28 s |
-| 2,000, 40 | the first naps, stopped at 26 minutes | **4.69** | 37 s |
-| 300, 375 | the first naps | 2.46 | 31 s |
-| 300, 375 | the first naps, five runs of 16 to 25 minutes | 3.0 to **7.3** | 22 to **96 s** |
-| 600, 375 | `churn=200%`: 0.80% partial | | 62 s |
-| 600, 375 | `exodus=20%`: 0.15% partial | | 69 s |
-
-With naps, about 2.3% of replicas are silent and not yet replaced on average. Peaks reach 4.5% on 2,000 peers and 10% on 300, against a target of 3%. [Threats](../docs/threats.md#figures) has the runs with up to 20% hostile peers.
-
-## OR and many authors
-
-These are in virtual time, at 46da67c. `storm --mode virtual --peers 600 --load 2 --for 90s --seed 7101 --set either=15% --set among=15% --set authors-alone=1%`
-kept the promises. So did seed 7102 with `authors-alone=5%` and `followed=30`.
-
-| Class | Seed 7101, 300 authors | Seed 7102, 30 authors |
-|---|---|---|
-| One word | 166 / 389 ms | 178 / 338 ms |
-| People | 191 / **427 ms** | 200 / 374 ms |
-| Either word | 178 / **413 ms** | 197 / 377 ms |
-| Words among the authors | 164 / 382 ms | 181 / **490 ms** |
-| The authors alone | **1,081 ms / ∞**: one of 34 lacked a due post, and said so | **342 / 618 ms** |
-
-There, 300 authors are a tenth of everyone, so a word's home is enough. The next figures give them the share that they would have of two million members:
-`go test ./internal/lab/hostile -run MeasureSearches -v -members 150`, with the storm's links and no faults. No answer was partial.
-Each cell gives a first search, and then the median wait or mean bytes of five more, for which the reader remembers the authors' replicas.
-
-| Search | Wait, ms | The reader sends, kB | All peers send, kB |
-|---|--:|--:|--:|
-| One word | 131, 130 | 5, 2 | 14, 11 |
-| Two words with `OR` | 153, 144 | 6, 3 | 24, 22 |
-| A word of 3,000 postings, among 300 authors | 133, 130 | 4, 4 | 6, 6 |
-| A word of 30,000, among 300 | 470, 450 | 203, 141 | 266, 196 |
-| Any search that reads all of that word, for comparison | 377, 382 | 38, 37 | 86, 84 |
-| A word of 200,000, among 300 | **1,118, 981** | 487, 376 | 929, 584 |
-| 300 authors alone | **987, 728** | 426, 337 | 993, 642 |
-| 30 authors alone | 273, 243 | 39, 28 | 106, 65 |
-
-So a search among 300 costs about as much as any other only with a rare word. Without one [it cannot](many-authors.md#the-floor).
-
-## One busy peer
-
-Five `murmur node --max-upload 800kbit` processes on loopback hold 600 real posts. One is asked over HTTP, open loop, for words drawn from them,
-and [refuses what it cannot answer](../docs/api.md#a-busy-peer). The machine was busy with other work, at a load of about 45 on 32 cores (8e70e2b).
-
-| Asked, a second | For | Whole answers a second | Refused | Peak memory |
-|--:|--:|--:|--:|--:|
-| 160 | 20 s | 160 | 0 | 19 MiB |
-| 480 | 20 s | 174 | 62% | 51 MiB |
-| 1,000 | 20 s | 168 | 83% | 51 MiB |
-
-At ten a second straight after each row, every answer was whole. `go test ./internal/node/tests/load -run Sheds -v` does the like in virtual time, for a client whose own upload is short:
-it gives 83 whole answers a second at best, and 82 at ten times that load.
-
-## The cost of a search and of the storm
-
-A calm, cold search costs **18.1 kB** and 38 packets at cb574db, against a target of 14 kB: 13.9 for reads, 3.8 for lookups and 0.4 for relays.
-A smaller network has shorter pages ([the changes, and what is left](cheaper-searches.md)).
-
-    murmur-lab run calm --mode virtual --peers 600 --for 40s --posts posts.jsonl.gz --set cold=on --set idle=0s --set warmup=15s
-
-## Against go-libp2p-kad-dht
-
-Four-word searches among 1,000 peers on the same machine, before 9c0307c, one program after the other. Both have the storm's delays,
-15% of peers away and 5% stalled. Murmur's links also lose 1% of packets. The rival is v0.43.1 over QUIC on an in-memory
-network, tuned (resiliency 1, optimistic provide, 750 ms timeouts), and fetches unsigned provider records. Its harness is not in this repository.
-
-    murmur-lab run calm --peers 1000 --for 90s --set words=4 --set nat=0% --set data=30 --set cold=on \
-        --set sleepers=15% --set stalls=5% --set warmup=1m
-
-| | Murmur | Rival | Ratio | Target |
-|---|--:|--:|--:|---|
-| Until the call returns | 156 / 308 ms | 1,502 / 1,998 ms | 6.5 at p99 | 5, met |
-| Until the last entry arrives | the same | 271 / 702 ms | 2.3 at p99 | 2, met |
-| Bytes a search | 10.3 kB | 636 kB | 62 | 20, met |
-| CPU a search, upkeep aside | about 3.7 ms (646e281) | 213 ms | about 58 | 20, met |
-
-With all upkeep and the lab counted in, Murmur's run took 29 ms of CPU a search.
-
-## A peer process
-
-On an otherwise idle 32-core machine with a disk, at 6507c76, with 375 posts a peer. The idle figures are older, and predate the upload budget.
-
-    murmur-lab run calm --mode process --peers 200 --for 60s --seed S --posts posts.jsonl.gz --set idle=0s
-
-| | Seeds 1, 2 and 3 | Target |
-|---|--:|---|
-| Private dirty memory, costliest process | **15.9**, 9.3, 10.4 MB | 12 MB, **missed** by one |
-| CPU, costliest process | **42.9, 9.6, 10.8 ms/s** | 4 ms/s, **missed** ([why](process.md#what-is-left)) |
-| Idle upload of a storing peer | 6.5 to 6.6 kbit/s | 8 kbit/s, met |
-| Idle upload of a client-only peer | 0.9 to 1.2 MB a day | 10 MB, met |
-
-In seed 1 some peers were copying ranges during the traffic, though no fault struck. That run predates [a fix of the lab's relay](cuts.md#the-run-under-load), which may be the cause. Full-size tables and sessions add 2.3 MB of heap, so a peer at full size probably passes 12 MB.
-400 processes and the lab run on two cores. They use 0.9 of one, the costliest takes 5.0 ms/s, and searches take 135 / 389 ms.
-Routing tables in these networks hold 100 or 200 peers, far fewer than at full size. [Operating](../docs/operating.md#peer-processes-on-one-machine-measured) has the waits on loopback.
-
-## Faults
-
-| Run | Result |
-|---|---|
-| `schedules --seeds 1-1000` | All keep every promise (cb8cebe). Any change of the code changes the runs, and [some have found rare bugs](bugs-found-by-the-lab.md#found-by-fresh-seeds). |
-| `schedules --seeds 8001-8300`, which no fix was tried on | All keep every promise (d01f956). |
-| `schedules --cuts --seeds 1-300` | All keep every promise (8e5b76c). |
-| `schedules --handovers --seeds 1-200` | All keep every promise (8e5b76c). |
-| `run faults --peers 200 --load 20 --for 10m`, one process a peer | **Fails, and the lab calls the run starved** (9ac4a22, 30 idle cores and one disk). Once a fault has doubled it to 400 processes, they take all the processor time. Half of 24,598 posts were still pending at the audit, 40% of answers were flagged, and 63 of 201,411 took over 2 s. No answer was wrong without a flag. In virtual time the same faults [keep the promises](bug-backlog-outlasts-faults.md). |
-| The same with `--peers 100 --for 5m`, on 20 cores (fb5e743) | Promises kept in 47,356 answers. All 6,436 posts were saved, 95% within 47 s. 17% of answers were flagged, and 1.7% lacked a due post, all under a flag. |
-| A model-written checker apart from the lab's, on real processes: 12 runs with kills, pauses, cuts, moves, power loss and wrong clocks, three of them upgrades from e1afeaa under load (d01f956) | None of 17,474 saved posts was lost, and none of 110,508 answers was wrong without a flag. 23% were flagged. **Recovery within 60 s failed** in one run, where [two peers died for good and others restarted](../docs/cuts.md#limits), and [outboxes](bug-rename-duties-pile-up.md) lasted longer in two. Sixteen replies were late: eleven on busy cores, and five [repeats](bug-repeats-wait-in-turn.md). The checker is not in this repository. |
-| `run hostile --peers 200 --seed 754 --slow 3` (5c098f4) | Promises kept in 33,514 answers, with searches of 129 / 322 ms. It misses one target: the median post is saved in 420 ms. |
-| `run calm --peers 200 --load 5 --for 3m --set beyond=on` with bbolt files on four machines: a cut for 20 s, one machine's power lost, a one-way cut for 15 s | Promises kept in 16,452 answers; 16% flagged. |
-
-[The known issues](../docs/known-issues/README.md) list every open bug.
-
