@@ -16,6 +16,6 @@ linters:
       line-length: 120
 
 issues:
-  new-from-rev: f5170ef6
+  new-from-rev: 376c8d1d
   max-issues-per-linter: 0
   max-same-issues: 0

@@ -9,6 +9,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - errorlint
     - misspell
     - nolintlint
@@ -16,6 +17,123 @@ linters:
     - unconvert
     - usestdlibvars
   settings:
+    # Each folder of internal/ imports only those below it. Tests may import any.
+    depguard:
+      rules:
+        base:
+          files: ["**/internal/base/**", "!$test"]
+          deny:
+            - pkg: github.com/murmur-search/murmur/internal/data
+            - pkg: github.com/murmur-search/murmur/internal/api
+            - pkg: github.com/murmur-search/murmur/internal/disk
+            - pkg: github.com/murmur-search/murmur/internal/net
+            - pkg: github.com/murmur-search/murmur/internal/dht
+            - pkg: github.com/murmur-search/murmur/internal/proto
+            - pkg: github.com/murmur-search/murmur/internal/hot
+            - pkg: github.com/murmur-search/murmur/internal/client
+            - pkg: github.com/murmur-search/murmur/internal/server
+            - pkg: github.com/murmur-search/murmur/internal/node
+            - pkg: github.com/murmur-search/murmur/internal/app
+            - pkg: github.com/murmur-search/murmur/internal/lab
+        data:
+          files: ["**/internal/data/**", "!$test"]
+          deny:
+            - pkg: github.com/murmur-search/murmur/internal/api
+            - pkg: github.com/murmur-search/murmur/internal/disk
+            - pkg: github.com/murmur-search/murmur/internal/net
+            - pkg: github.com/murmur-search/murmur/internal/dht
+            - pkg: github.com/murmur-search/murmur/internal/proto
+            - pkg: github.com/murmur-search/murmur/internal/hot
+            - pkg: github.com/murmur-search/murmur/internal/client
+            - pkg: github.com/murmur-search/murmur/internal/server
+            - pkg: github.com/murmur-search/murmur/internal/node
+            - pkg: github.com/murmur-search/murmur/internal/app
+            - pkg: github.com/murmur-search/murmur/internal/lab
+        api:
+          files: ["**/internal/api/**", "!$test"]
+          deny:
+            - pkg: github.com/murmur-search/murmur/internal/disk
+            - pkg: github.com/murmur-search/murmur/internal/net
+            - pkg: github.com/murmur-search/murmur/internal/dht
+            - pkg: github.com/murmur-search/murmur/internal/proto
+            - pkg: github.com/murmur-search/murmur/internal/hot
+            - pkg: github.com/murmur-search/murmur/internal/client
+            - pkg: github.com/murmur-search/murmur/internal/server
+            - pkg: github.com/murmur-search/murmur/internal/node
+            - pkg: github.com/murmur-search/murmur/internal/app
+            - pkg: github.com/murmur-search/murmur/internal/lab
+        disk:
+          files: ["**/internal/disk/**", "!$test"]
+          deny:
+            - pkg: github.com/murmur-search/murmur/internal/net
+            - pkg: github.com/murmur-search/murmur/internal/dht
+            - pkg: github.com/murmur-search/murmur/internal/proto
+            - pkg: github.com/murmur-search/murmur/internal/hot
+            - pkg: github.com/murmur-search/murmur/internal/client
+            - pkg: github.com/murmur-search/murmur/internal/server
+            - pkg: github.com/murmur-search/murmur/internal/node
+            - pkg: github.com/murmur-search/murmur/internal/app
+            - pkg: github.com/murmur-search/murmur/internal/lab
+        net:
+          files: ["**/internal/net/**", "!$test"]
+          deny:
+            - pkg: github.com/murmur-search/murmur/internal/dht
+            - pkg: github.com/murmur-search/murmur/internal/proto
+            - pkg: github.com/murmur-search/murmur/internal/hot
+            - pkg: github.com/murmur-search/murmur/internal/client
+            - pkg: github.com/murmur-search/murmur/internal/server
+            - pkg: github.com/murmur-search/murmur/internal/node
+            - pkg: github.com/murmur-search/murmur/internal/app
+            - pkg: github.com/murmur-search/murmur/internal/lab
+        dht:
+          files: ["**/internal/dht/**", "!$test"]
+          deny:
+            - pkg: github.com/murmur-search/murmur/internal/proto
+            - pkg: github.com/murmur-search/murmur/internal/hot
+            - pkg: github.com/murmur-search/murmur/internal/client
+            - pkg: github.com/murmur-search/murmur/internal/server
+            - pkg: github.com/murmur-search/murmur/internal/node
+            - pkg: github.com/murmur-search/murmur/internal/app
+            - pkg: github.com/murmur-search/murmur/internal/lab
+        proto:
+          files: ["**/internal/proto/**", "!$test"]
+          deny:
+            - pkg: github.com/murmur-search/murmur/internal/hot
+            - pkg: github.com/murmur-search/murmur/internal/client
+            - pkg: github.com/murmur-search/murmur/internal/server
+            - pkg: github.com/murmur-search/murmur/internal/node
+            - pkg: github.com/murmur-search/murmur/internal/app
+            - pkg: github.com/murmur-search/murmur/internal/lab
+        hot:
+          files: ["**/internal/hot/**", "!$test"]
+          deny:
+            - pkg: github.com/murmur-search/murmur/internal/client
+            - pkg: github.com/murmur-search/murmur/internal/server
+            - pkg: github.com/murmur-search/murmur/internal/node
+            - pkg: github.com/murmur-search/murmur/internal/app
+            - pkg: github.com/murmur-search/murmur/internal/lab
+        client:
+          files: ["**/internal/client/**", "!$test"]
+          deny:
+            - pkg: github.com/murmur-search/murmur/internal/server
+            - pkg: github.com/murmur-search/murmur/internal/node
+            - pkg: github.com/murmur-search/murmur/internal/app
+            - pkg: github.com/murmur-search/murmur/internal/lab
+        server:
+          files: ["**/internal/server/**", "!$test"]
+          deny:
+            - pkg: github.com/murmur-search/murmur/internal/node
+            - pkg: github.com/murmur-search/murmur/internal/app
+            - pkg: github.com/murmur-search/murmur/internal/lab
+        node:
+          files: ["**/internal/node/**", "!$test"]
+          deny:
+            - pkg: github.com/murmur-search/murmur/internal/app
+            - pkg: github.com/murmur-search/murmur/internal/lab
+        app:
+          files: ["**/internal/app/**", "!$test"]
+          deny:
+            - pkg: github.com/murmur-search/murmur/internal/lab
     nolintlint:
       require-explanation: true
       require-specific: true
