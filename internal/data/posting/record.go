@@ -30,11 +30,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
-	"unicode/utf8"
-
-	"github.com/murmur-search/murmur/internal/data/text"
 )
 
 // Kind is what a record is. It is the record's first byte in format 1; the high four bits there are the format.
@@ -49,18 +45,11 @@ const (
 	Card      Kind = 0x16 // 0x25 begins a permit
 )
 
-// Limits of a profile. Versions stay exact as JSON numbers.
-const (
-	MaxDisplayNameChars = 64
-	MaxBioChars         = 300
-	MaxVersion          = 1<<53 - 1
-)
-
 // MaxPayload bounds the bytes of its own that an app may put in a post or profile. Every term's shard stores them.
 const MaxPayload = 512
 
 const (
-	formatBits, formatOne, formatTwo, formatThree = 0xf0, 0x10, 0x20, 0x30
+	formatBits, formatOne, formatTwo, formatThree, formatFour = 0xf0, 0x10, 0x20, 0x30, 0x40
 
 	signedPrefix  = "murmur"
 	signatureSize = ed25519.SignatureSize
@@ -119,33 +108,35 @@ func Parse(raw []byte) (*Record, error) {
 	raw = bytes.Clone(raw)
 	r := &Record{Kind: KindOf(raw), Author: AuthorOf(raw), Sum: SumOf(raw), Raw: raw}
 	body, format, ok := raw[headerSize:], raw[signatureSize]&formatBits, true
-	if format == formatTwo || format == formatThree {
+	if format != formatOne {
 		body, ok = r.parseExtra(body, format)
 	}
-	if ok && format == formatThree {
-		body, ok = r.parseLabels(body)
-	}
-	switch {
-	case !ok:
+	if !ok {
 		return nil, ErrMalformed
-	case r.Kind == Post && len(body) >= 16 && binary.BigEndian.Uint64(body) <= math.MaxInt64:
-		r.ID, r.Text = postID(binary.BigEndian.Uint64(body), r.Author, r.Sum), string(body[16:])
-		if err := text.CheckLabelled(r.Text, r.Labels); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
-		}
+	}
+	if err := r.parseBody(format, body); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Record) parseBody(format byte, body []byte) error {
+	switch {
+	case r.Kind == Post:
+		return r.parsePost(format, body)
+	case r.Kind == Profile:
+		return r.parseProfile(format, body)
+	case format > formatTwo:
+		return ErrMalformed
 	case r.Kind == Tombstone && len(body) == len(ID{}) && ID(body).By(r.Author) && ID(body).Order() <= math.MaxInt64:
 		r.ID = ID(body)
-	case r.Kind == Profile && len(body) > 8:
-		if err := r.parseProfile(body); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
-		}
 	case r.Kind == Claim && (len(body) == claimSize || len(body) == claimSize+1 && body[claimSize] == spareMark):
 		copy(r.ID[:], body)
 	case r.Kind == Card && r.parseCard(body):
 	default:
-		return nil, ErrMalformed
+		return ErrMalformed
 	}
-	return r, nil
+	return nil
 }
 
 // parseExtra reads what format 2 adds, and returns the body. Any record but a profile has only format 1 if that can hold it.
@@ -158,7 +149,7 @@ func (r *Record) parseExtra(b []byte, format byte) (body []byte, ok bool) {
 	size := int(binary.BigEndian.Uint16(b[8:]))
 	switch b = b[fixed:]; {
 	case size == 0:
-		return b, r.Nonce != 0 || r.Kind == Profile || format == formatThree
+		return b, r.Nonce != 0 || r.Kind == Profile || format >= formatThree
 	case size > len(b):
 		return nil, false
 	case r.Kind == Claim:
@@ -169,45 +160,10 @@ func (r *Record) parseExtra(b []byte, format byte) (body []byte, ok bool) {
 	return b[size:], size <= MaxPayload && r.Kind != Tombstone
 }
 
-func (r *Record) parseProfile(body []byte) (err error) {
-	r.ID, r.Version, body = ID(r.Author), binary.BigEndian.Uint64(body), body[8:]
-	for _, field := range []*string{&r.Username, &r.DisplayName} {
-		var ok bool
-		if *field, body, ok = cutField(body); !ok {
-			return errors.New("a field runs past the end")
-		}
-	}
-	r.Text, r.UsernameOnly = string(body), Kind(r.Raw[signatureSize]) == Profile
-	if r.Version > MaxVersion {
-		return errors.New("the version is too high")
-	}
-	if r.Username == "" && r.DisplayName == "" && r.Text == "" && len(r.Payload) == 0 {
-		return nil
-	}
-	r.Name, err = CheckProfile(r.Username, r.DisplayName, r.Text)
-	return err
-}
-
-// IsRemoval reports whether r is a profile without a name, which takes the place of one that was removed.
-func (r *Record) IsRemoval() bool { return r.Kind == Profile && r.Name == "" }
-
-// CheckProfile checks a profile's fields against their limits, and returns the folded username.
-func CheckProfile(username, displayName, bio string) (string, error) {
-	switch {
-	case !utf8.ValidString(displayName) || !utf8.ValidString(bio):
-		return "", errors.New("the profile is not valid UTF-8")
-	case utf8.RuneCountInString(displayName) > MaxDisplayNameChars:
-		return "", fmt.Errorf("a display name holds at most %d characters", MaxDisplayNameChars)
-	case utf8.RuneCountInString(bio) > MaxBioChars:
-		return "", fmt.Errorf("a bio holds at most %d characters", MaxBioChars)
-	}
-	return text.FoldUsername(username)
-}
-
 // KindOf reads the kind of a well-formed record without parsing it.
 func KindOf(raw []byte) Kind {
 	kind := Kind(raw[signatureSize])
-	if format := kind & formatBits; format == formatTwo || format == formatThree {
+	if format := kind & formatBits; format > formatOne && format <= formatFour {
 		return kind&^formatBits | formatOne
 	}
 	return kind

@@ -2,12 +2,8 @@ package posting
 
 import (
 	"crypto/ed25519"
-	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"strings"
-	"time"
 
 	"github.com/murmur-search/murmur/internal/base/network"
 )
@@ -41,35 +37,8 @@ func (s Signer) WithPayload(payload []byte) Signer {
 	return s
 }
 
-// UsernameOnly returns a signer whose profiles are as the first release made them.
-func (s Signer) UsernameOnly() Signer {
-	s.usernameOnly = true
-	return s
-}
-
-// Post signs a post. The salt keeps a deleted post's ID from confirming a guess at its text. It
-// derives from the secret, so that signing the same text and time again gives the same post.
-func (s Signer) Post(at time.Time, text string) (*Record, error) {
-	body := binary.BigEndian.AppendUint64(nil, OrderAt(at))
-	salt := hmac.New(sha256.New, s.Secret.Seed())
-	salt.Write(body)
-	salt.Write([]byte(text))
-	salt.Write(s.payload)
-	salt.Write([]byte(strings.Join(s.labels, labelSeparator)))
-	return s.sign(Post, s.payload, append(append(body, salt.Sum(nil)[:8]...), text...))
-}
-
 // Tombstone signs the deletion of one of the signer's posts.
 func (s Signer) Tombstone(id ID) (*Record, error) { return s.sign(Tombstone, nil, id[:]) }
-
-// Profile signs a version of the signer's profile.
-func (s Signer) Profile(version uint64, username, displayName, bio string) (*Record, error) {
-	body := binary.BigEndian.AppendUint64(nil, version)
-	for _, field := range []string{username, displayName} {
-		body = append(binary.BigEndian.AppendUint16(body, uint16(len(field))), field...)
-	}
-	return s.sign(Profile, s.payload, append(body, bio...))
-}
 
 // Claim signs the taking of a slot, so that nobody else can use up the author's allowance.
 func (s Signer) Claim(slot Slot, sum Sum) (*Record, error) {
