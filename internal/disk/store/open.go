@@ -24,7 +24,8 @@ const (
 	// formatVersion 2 lets entries hold parts that a reader of 1 would take for their records.
 	// 3 keeps purges that have ended or were cancelled, which a reader of 2 would run.
 	// 4 has seals in hand-overs, which a reader of 3 would take for records, and a table of sieves.
-	formatVersion = 4
+	// 5 has records of format 4, which a reader of 4 would refuse.
+	formatVersion = 5
 	fileMode      = 0o600
 	// growthBytes is what the file takes beyond its need when it grows. More would fail early on a nearly full disk.
 	growthBytes = 128 << 10
