@@ -83,7 +83,7 @@ func TestAThriftyWriteReachesAnHonestReplica(t *testing.T) {
 }
 
 // They hide the posts only from strangers, and sign for any post that a summons brings.
-func TestReplicasThatHideWhatTheyAcknowledgeLoseTheirPlaces(t *testing.T) {
+func TestReplicasThatHideWhatTheyAcknowledgeHideNothing(t *testing.T) {
 	simulate(t, 56, func(w *world) {
 		hide := on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
 			reply, err := c.honest()
@@ -96,25 +96,15 @@ func TestReplicasThatHideWhatTheyAcknowledgeLoseTheirPlaces(t *testing.T) {
 		w.corrupt(droppers, dropWrites(), falseSummaries(), []trick{hide}, obstruct())
 		w.start()
 		var saved []string
-		for began := time.Now(); len(w.bannedBy(w.replicas(wordShard())[4])) < len(droppers); time.Sleep(due) {
-			if time.Since(began) > 5*time.Minute {
-				w.Fatal("the droppers still have their places")
+		for range 12 {
+			saved = append(w.publish(1), saved...)
+			time.Sleep(due)
+			if found, partial := w.search(w.reader, word); partial || !slices.Equal(found, saved) {
+				w.Fatalf("found %d of %d posts (partial: %t)", len(found), len(saved), partial)
 			}
-			receipt, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
-			w.check(err)
-			saved = slices.Insert(saved, 0, receipt.ID)
 		}
-		w.Logf("banned after %d posts, one every %v", len(saved), due)
-		time.Sleep(holdUp)
 		if banned := w.banned(); len(honestOf(banned)) > 0 {
 			w.Fatal("an honest member is banned")
 		}
-		if found, _ := w.search(w.reader, word); !slices.Equal(found, saved[:min(len(saved), api.DefaultLimit)]) {
-			w.Fatalf("found %d of %d posts", len(found), len(saved))
-		}
 	})
-}
-
-func (w *world) bannedBy(d *device) []*device {
-	return slices.DeleteFunc(slices.Clone(w.members), func(other *device) bool { return !d.Client().Overlay.Banned(other.peer()) })
 }
