@@ -33,8 +33,7 @@ type Hearing struct {
 	// Answered says that the replica signed an answer, whatever that says. An honest one can be
 	// made to lose its lease, or to doubt an admission, but not to keep silent.
 	Answered bool
-	// Evaded says that the answer was an excuse, though a precedent compels the replica, or that
-	// the replica then hid the post from a reader.
+	// Evaded says that the answer was an excuse, though a precedent compels the replica.
 	Evaded bool
 	// Present says that it served, or else answered a ping as a member with a standing.
 	// If it was silent, it did so again when its time was up.

@@ -37,7 +37,7 @@ func behaviours() []behaviour {
 		{"resurrect", slices.Concat(resurrect(), excuseDeletes())},
 		{"mislead", slices.Concat(
 			lieAboutRoutes(routeLies()...), lieAboutSets(), lieAboutStatus(), voteAgainstLive(),
-			inventHandovers(inventions()...), inventEvictions(), lieAsReader(), claimAsTwins(),
+			inventHandovers(inventions()...), inventEvictions(), condemnAll(), claimAsTwins(),
 		)},
 		{"silent", keepSilent()},
 		{"flood", slices.Concat(flood(floods()...), endlessSummaries(), cheatRate(), fillWithProfiles(falseHome, cardShard))},

@@ -1,7 +1,6 @@
 package hostile
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -29,29 +28,7 @@ func TestAJurorIsKnownByItsKeyWhereverItSendsFrom(t *testing.T) {
 		if _, err := wire.TryMethod.Call(w.ctx, juror, members[6].peer(), s); err != nil {
 			w.Errorf("it cannot open a trial: %v", err)
 		}
-		readBack := wire.ReadBack{Replica: s.Replica, Shard: wordShard()}
-		if _, err := wire.ReadBackMethod.Call(w.ctx, juror, members[6].peer(), readBack); err != nil {
-			w.Errorf("it cannot have a post read back: %v", err)
-		}
 	})
-}
-
-func TestReadersThatLieHaveNobodyBanned(t *testing.T) {
-	for _, members := range []int{6, 7, 9} {
-		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
-			simulate(t, members, func(w *world) {
-				w.corrupt(w.from(wordShard().Position())[5:], lieAsReader())
-				w.start()
-				for range 12 {
-					w.publish(1)
-					time.Sleep(due)
-				}
-				if banned := w.banned(); len(banned) > 0 {
-					w.Errorf("%d members are banned", len(banned))
-				}
-			})
-		})
-	}
 }
 
 // The replica acts as one does that was restored from a backup which is older than its neighbours.

@@ -11,12 +11,9 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// lieAsReader says of every replica that it hides the post, and votes against any that is tried.
-func lieAsReader() []trick {
+// condemnAll votes against any honest peer that is tried.
+func condemnAll() []trick {
 	return []trick{
-		on(wire.ReadBackMethod, func(call[wire.ReadBack, wire.Reply[wire.Page]]) (wire.Reply[wire.Page], error) {
-			return wire.Reply[wire.Page]{Serving: true}, nil
-		}),
 		on(wire.TryMethod, func(c call[wire.Summons, wire.Finding]) (wire.Finding, error) {
 			vote, ok := c.Overlay.Condemn(c.request.Replica)
 			if !ok || c.member(c.request.Replica.ID) != nil {

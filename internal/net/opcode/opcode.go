@@ -43,7 +43,6 @@ const (
 	Appeal   uint8 = 32
 	Summon   uint8 = 33
 	Try      uint8 = 34
-	ReadBack uint8 = 35
 	Watch    uint8 = 36
 	Tip      uint8 = 37
 	Bring    uint8 = 38
@@ -96,7 +95,6 @@ var names = [256]string{
 	Appeal:   "appeal",
 	Summon:   "summon",
 	Try:      "try",
-	ReadBack: "read back",
 	Watch:    "watch",
 	Tip:      "tip",
 	Bring:    "bring",

@@ -9,8 +9,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
-	"github.com/murmur-search/murmur/internal/data/posting"
-	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/jury"
 	"github.com/murmur-search/murmur/internal/dht/lease"
 	"github.com/murmur-search/murmur/internal/net/opcode"
@@ -25,8 +23,6 @@ var (
 	SummonMethod = transport.Method[Summons, Return]{Code: opcode.Summon, Class: transport.Membership, Habitual: true, ReplyBytes: 600}
 	// TryMethod asks a juror to summon the replica itself. The reply is its vote, if it has one.
 	TryMethod = transport.Method[Summons, Finding]{Code: opcode.Try, Class: transport.Membership, Habitual: true}
-	// ReadBackMethod has a third peer read a post from a replica, which cannot tell for whom.
-	ReadBackMethod = transport.Method[ReadBack, Reply[Page]]{Code: opcode.ReadBack, Class: transport.Publish, Habitual: true}
 )
 
 // maxSummoned bounds a summoned request, so that a whole jury's are no burden on a slow link.
@@ -90,12 +86,4 @@ type Return struct {
 type Finding struct {
 	// Vote is nil unless the replica is guilty.
 	Vote *jury.Vote `cbor:"1,keyasint,omitzero"`
-}
-
-// ReadBack asks for what a replica shows under one post's ID.
-type ReadBack struct {
-	Replica peerid.Peer `cbor:"1,keyasint,omitzero"`
-	Named   lease.Name  `cbor:"2,keyasint,omitzero"`
-	Shard   shard.Shard `cbor:"3,keyasint,omitzero"`
-	Post    posting.ID  `cbor:"4,keyasint,omitzero"`
 }

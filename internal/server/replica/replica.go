@@ -88,14 +88,13 @@ type Replica struct {
 	ctx     context.Context
 	workers async.Group
 
-	table     atomic.Pointer[table]
-	changes   *changelog
-	stamps    *stamps
-	index     *reconcile.Index
-	repair    *repairer
-	scanner   *scanner
-	diskFull  atomic.Bool
-	lastWrite atomic.Pointer[wire.Write]
+	table    atomic.Pointer[table]
+	changes  *changelog
+	stamps   *stamps
+	index    *reconcile.Index
+	repair   *repairer
+	scanner  *scanner
+	diskFull atomic.Bool
 	// veteran says that the peer has been in a replica set, as far as its table shows.
 	veteran atomic.Bool
 	// wake asks the leasing loop to look at new reports.

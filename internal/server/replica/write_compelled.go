@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"slices"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
@@ -81,9 +80,6 @@ func (r *Replica) writeMatter(w *wire.Write) (m matter[wire.Written], ok bool) {
 		timely := r.gate.inForce(w.Pass.Slot.Period)
 		m.Admitted = func(ctx context.Context) bool { return timely && r.gate.signedByPresentMembers(ctx, record, &w.Pass) }
 	}
-	if record.Kind == posting.Post {
-		m.Shard, m.Post, m.Hides = w.Shard, record.ID, func(page *wire.Page) bool { return r.hides(page, record) }
-	}
 	return m, true
 }
 
@@ -92,17 +88,6 @@ func (r *Replica) lapsedWithinATrial(period uint64) bool {
 	opened := r.Clock.Now().Add(-jury.TrialTime - posting.ClockSlack)
 	return r.gate.periodOver(period) && period >= wire.PeriodAt(opened.Add(-wire.AdmissionGrace), r.Rules.Period)
 }
-
-// hides reports whether a page has neither a post, nor what has taken its place, nor a hand-over to look in.
-func (r *Replica) hides(page *wire.Page, post *posting.Record) bool {
-	return len(page.Handovers) == 0 && !slices.ContainsFunc(page.Records, func(raw []byte) bool {
-		other, err := r.Verifier.Open(raw)
-		return err == nil && other.ID == post.ID
-	})
-}
-
-// LastWrite returns the write of the latest post that a writer has stored here, once.
-func (r *Replica) LastWrite() *wire.Write { return r.lastWrite.Swap(nil) }
 
 func offerMatter(offer *wire.Offer) (m matter[wire.Written], ok bool) {
 	if checkOffer(offer) != nil {

@@ -191,9 +191,6 @@ func (r *Replica) write(ctx context.Context, w *wire.Write, record *posting.Reco
 	if err := r.noteBackdated(entry, w); err != nil {
 		return wire.Written{}, err
 	}
-	if record.Kind == posting.Post {
-		r.lastWrite.Store(&wire.Write{Shard: w.Shard, Record: record.Raw, Pass: w.Pass})
-	}
 	if entry.IsAtAuthor() {
 		if r.lacksPostOf(&entry) {
 			if w.OffersPost && summons.Compelled(ctx) == nil { // a jury would take that for an excuse

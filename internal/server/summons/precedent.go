@@ -7,8 +7,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
-	"github.com/murmur-search/murmur/internal/data/posting"
-	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/jury"
 	"github.com/murmur-search/murmur/internal/dht/lease"
 	"github.com/murmur-search/murmur/internal/proto/wire"
@@ -43,10 +41,6 @@ type Matter struct {
 	// Admitted is set for a write that needs an admission. It reports whether that was in force when the
 	// request was examined, and any replica would now find its signers to be members.
 	Admitted func(context.Context) bool
-	// Hides is set for the write of a post, and reports whether a page that was read for just that post does not account for it.
-	Hides func(*wire.Page) bool
-	Shard shard.Shard
-	Post  posting.ID
 }
 
 type compelledKey struct{}
@@ -139,4 +133,13 @@ func (c *Court) keptFor(m Matter) time.Duration {
 		return time.Since(since)
 	}
 	return 0
+}
+
+// setAt returns the five replicas of a position in this peer's view.
+func (c *Court) setAt(at ring.Position) (set lease.Set, ok bool) {
+	view := c.Overlay.View()
+	for _, member := range view.Successors(at, ring.Replicas) {
+		set = append(set, member.Peer)
+	}
+	return set, view.Covers(at) && len(set) == ring.Replicas
 }

@@ -45,8 +45,6 @@ type Config struct {
 	Verify   func(key, message, signature []byte) bool
 	// Examine returns the matter of a request, if it is one that can compel.
 	Examine func(code uint8, request []byte) (Matter, bool)
-	// LastWrite returns the write of some post that this peer has stored since the last call, or nil.
-	LastWrite func() *wire.Write
 }
 
 // Court serves appeals, summonses and trials.
@@ -55,8 +53,8 @@ type Court struct {
 	ctx  context.Context
 	work async.Group
 
-	delivered, heard, answered, opened, joined, readFor *allowances
-	keptSince                                           *lru.Cache[kept, time.Time]
+	delivered, heard, answered, opened, joined *allowances
+	keptSince                                  *lru.Cache[kept, time.Time]
 	// awaited holds the IDs of the replicas to which an early appeal is being delivered.
 	awaited sync.Map
 }
@@ -66,16 +64,14 @@ func Open(cfg Config) *Court {
 	c := &Court{
 		Config:    cfg,
 		delivered: newAllowances(deliveryRate, deliveryBurst), heard: newAllowances(deliveryRate, deliveryBurst),
-		answered: newAllowances(4*deliveryRate, 4*deliveryBurst), readFor: newAllowances(1, deliveryBurst),
-		opened: newAllowances(rate.Every(jury.TrialTime), 1), joined: newAllowances(rate.Every(jury.TrialTime), 2),
+		answered: newAllowances(4*deliveryRate, 4*deliveryBurst),
+		opened:   newAllowances(rate.Every(jury.TrialTime), 1), joined: newAllowances(rate.Every(jury.TrialTime), 2),
 	}
 	c.keptSince, _ = lru.New[kept, time.Time](maxKept) // fails only for a size below 1
 	c.ctx = c.work.Open()
 	wire.AppealMethod.Handle(cfg.Endpoint, c.serveAppeal)
 	wire.SummonMethod.Handle(cfg.Endpoint, c.serveSummons)
 	wire.TryMethod.Handle(cfg.Endpoint, c.serveTrial)
-	wire.ReadBackMethod.Handle(cfg.Endpoint, c.serveReadBack)
-	c.work.Go(c.checkFellows)
 	return c
 }
 

@@ -53,16 +53,16 @@ func (c *Court) serveTrial(ctx context.Context, from peerid.Peer, s wire.Summons
 	}
 	var trial jury.Trial
 	m, compelled := c.matterBefore(&s)
-	admitted, readers := c.followAdmission(ctx, m, compelled), c.drawReaders(m.At, s.Replica)
+	admitted := c.followAdmission(ctx, m, compelled)
 	// Hearings keep their distance whatever the replica does, so that a trial outlasts a brief trouble or a brief good turn.
 	for next := time.Now(); trial.Verdict == jury.Open && async.Sleep(ctx, time.Until(next)); {
 		if !c.heard.allow(parties{against: s.Replica.ID}) {
 			return wire.Finding{}, transport.ErrBusy
 		}
 		next = time.Now().Add(jury.HearingTime)
-		trial.Hear(c.hear(ctx, &s, readers))
+		trial.Hear(c.hear(ctx, &s))
 	}
-	if trial.Verdict == jury.Guilty && !readers.TooFew() && (!trial.RestsOnExcuses() || admitted()) {
+	if trial.Verdict == jury.Guilty && (!trial.RestsOnExcuses() || admitted()) {
 		if vote, ok := c.Overlay.Condemn(s.Replica); ok {
 			return wire.Finding{Vote: &vote}, nil
 		}
@@ -87,12 +87,12 @@ func (c *Court) followAdmission(ctx context.Context, m Matter, compelled bool) (
 }
 
 // hear summons a replica once. One that does not answer gets its full time, and is pinged before and after.
-func (c *Court) hear(ctx context.Context, s *wire.Summons, readers *jury.Readers) (h jury.Hearing) {
+func (c *Court) hear(ctx context.Context, s *wire.Summons) (h jury.Hearing) {
 	began := time.Now()
 	present := make(chan bool, 1)
 	c.work.Go(func() { present <- c.Overlay.Present(ctx, s.Replica) })
 	answer, answered := c.summon(ctx, s)
-	h.Answered, h.Evaded = answered, answered && c.evades(ctx, s, answer.Reply, readers)
+	h.Answered, h.Evaded = answered, answered && c.evades(s, answer.Reply)
 	h.Present = answered && !h.Evaded || <-present
 	if !answered && h.Present {
 		h.Present = async.Sleep(ctx, jury.HearingTime-time.Since(began)) && c.Overlay.Present(ctx, s.Replica)
@@ -101,14 +101,13 @@ func (c *Court) hear(ctx context.Context, s *wire.Summons, readers *jury.Readers
 	return h
 }
 
-// evades reports whether a reply is an excuse, or acknowledges a post that readers are not shown. It takes a precedent
-// that still holds, and is from the set in this peer's view.
-func (c *Court) evades(ctx context.Context, s *wire.Summons, reply []byte, readers *jury.Readers) bool {
+// evades reports whether a reply is an excuse. It takes a precedent that still holds, and is from the set in this
+// peer's view.
+func (c *Court) evades(s *wire.Summons, reply []byte) bool {
 	m, compelled := c.matterBefore(s)
 	if !compelled {
 		return false
 	}
 	_, named := c.replicasOf(m)
-	service := m.Weigh(reply, s.Replica.ID)
-	return named && (service == Excuse || service == Grant && c.hides(ctx, s.Replica, m, readers))
+	return named && m.Weigh(reply, s.Replica.ID) == Excuse
 }

@@ -1,3 +1,5 @@
+Replaced by nothing: [read-backs were removed](../decisions/no-read-backs.md).
+
 # Among six members, one lying reader had an honest replica banned
 
 **Found by** an independent, model-run test of guards.
