@@ -78,12 +78,25 @@ func (s *scan) routesFor(ctx context.Context, plan *readPlan, first bool) <-chan
 	if len(plan.given) > 0 {
 		return nil
 	}
+	if len(plan.routes) > 0 {
+		return replay(plan.routes)
+	}
 	how := overlay.RouteOptions{Class: transport.Search}
 	var ticket *wire.Ticket
 	if plan.ahead, ticket = s.readAhead(ctx, plan); ticket != nil {
 		how = lookupFor(wire.Errand{Ticket: ticket})
 	}
 	return s.Overlay.Route(ctx, plan.read.Shard.Position(), how)
+}
+
+// replay gives known routes as a lookup would.
+func replay(known []overlay.Route) <-chan overlay.Route {
+	routes := make(chan overlay.Route, len(known))
+	for _, route := range known {
+		routes <- route
+	}
+	close(routes)
+	return routes
 }
 
 // drive runs a read of a source until it has a page or ctx ends.

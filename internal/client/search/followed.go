@@ -44,12 +44,8 @@ func (r *Reader) scanAuthor(ctx context.Context, home ring.Position, newScan fun
 	}
 	began := time.Now()
 	if last, ok := r.followed.Get(home); ok && began.Sub(last.at) < followedFor {
-		s, routes := newScan(), make(chan overlay.Route, len(last.routes))
-		for _, route := range last.routes {
-			routes <- route
-		}
-		close(routes)
-		s.routes, s.giveUp = routes, r.stuckAt(began)
+		s := newScan()
+		s.routes, s.giveUp = replay(last.routes), r.stuckAt(began)
 		if !r.Endpoint.PressedFor(transport.Search) { // or the silence may be that of our own queue
 			s.giveUp.usual = earlier(s.giveUp.usual, began.Add(3*max(r.Endpoint.LateRTT(), minHedge)))
 		}

@@ -16,6 +16,7 @@ import (
 //	readplan.go    whom it asks at first, and how long each flaw in a page is worth a wait
 //	merge.go       the page that those answers make, and its flaw
 //	relayed.go     which relays it asks, and whether one's page is proven
+//	hearing.go     how long it waits for more of them, in case those are lies
 //	hedges.go      whom else it asks, and when
 //	gather.go      the step from an event to calls or a page
 //	ask.go         the calls, and the loop that drives it
@@ -37,8 +38,8 @@ type gather struct {
 	received wire.Refs
 	// admitted are the holders whose latest pages are all in the pool.
 	admitted []peerid.ID
-	// expected are the holders whose letters have been waited for.
-	expected []peerid.ID
+	// heldBack is how long the first request to each peer was, because its letter was expected.
+	heldBack map[peerid.ID]time.Duration
 
 	// direct is set once the replicas are to be asked, and followed counts the routes whose replicas have been.
 	direct   bool
@@ -57,7 +58,7 @@ type gather struct {
 }
 
 func newGather(plan readPlan, p *pool) *gather {
-	g := &gather{readPlan: plan, pool: p}
+	g := &gather{readPlan: plan, pool: p, heldBack: map[peerid.ID]time.Duration{}}
 	g.AllSeven = plan.hurried
 	g.Records, g.counsel.spare = g.sendsRecords, slices.Concat(plan.given, plan.rumoured)
 	return g
@@ -107,7 +108,7 @@ func (g *gather) step(e pageEvent) (quorum.Actions, *gathered) {
 
 // mayImprove reports whether anybody who could mend a page's flaw has yet to answer.
 func (g *gather) mayImprove(got gathered) bool {
-	return g.Waiting() || got.flaw == unconfirmed && (g.LookingUp() || g.lacksHolders())
+	return g.Waiting() || g.AwaitsContacts() || got.flaw == unconfirmed && (g.LookingUp() || g.lacksHolders())
 }
 
 // settlesAt is when a page with a flaw will do.

@@ -38,7 +38,7 @@ var update = flag.Bool("update", false, "rewrite the indented lines of the trans
 //	AT page LIST [empty] [doubt] [new] [mark] [more] [cut] [lags] [votes=LIST] [stale] [aged] [leads]
 //	AT busy LIST, AT declines LIST, AT forges LIST, AT wait
 //
-// A read with the word marked is of a shard that has marked a post, which another has given.
+// A read with the word marked is of a shard that has marked a post, which another has given, and by=N names the holder.
 // A page has what was asked for. One with more refers to a post that no other has, and one that is cut ends where it begins.
 func TestTranscripts(t *testing.T) {
 	for _, h := range hedges {
@@ -126,14 +126,15 @@ func (p *player) play(line string, words []string) {
 	case "wait":
 	case "routes":
 		for _, contact := range peersIn("31,32,33,34") {
-			p.step(pageEvent{At: at, Route: &overlay.Route{From: contact, Peers: peersIn("1,2,3,4,5,6,7")}})
+			route := overlay.Route{From: contact, Peers: peersIn("1,2,3,4,5,6,7"), Began: noon}
+			p.step(pageEvent{At: at, Route: &route})
 		}
 	case "route":
 		advice := wire.Advice{Relays: p.list("relays"), Reach: wire.Reach(btoi(p.has("reach")))}
 		advice.Shielded = p.has("shielded")
 		advice.StartedMS = uint16(50*btoi(p.has("started")) + 5000*btoi(p.has("stalls")))
 		wall := at.Add(time.Duration(btoi(p.has("later"))-btoi(p.has("earlier"))) * 15 * time.Second)
-		route := overlay.Route{From: peersIn(words[2])[0], Peers: peersIn(p.words[3]), Wall: wall}
+		route := overlay.Route{From: peersIn(words[2])[0], Peers: peersIn(p.words[3]), Wall: wall, Began: noon}
 		route.Note, route.Local = wire.EncodeNote(advice), words[2] == "0"
 		p.step(pageEvent{At: at, Route: &route})
 	default:
@@ -158,6 +159,9 @@ func (p *player) begin(typical time.Duration) {
 	if p.has("marked") {
 		pool.add(oldPosts[0])
 		s.markers = markers{wire.MarkOf(oldPosts[0].ID): {s.home}}
+		for _, by := range p.list("by") {
+			s.markingReads = map[shard.Shard]markingRead{s.home: {markedBy: []peerid.ID{by.ID}}}
+		}
 	}
 	plan := s.planRead(p.link, &source{shard: s.home, high: shard.Top(), first: true}, posting.ID{}, 0, true)
 	if p.has("ticket") {
@@ -258,7 +262,7 @@ func (p *player) step(e pageEvent) {
 	}
 	if p.wake, p.done = actions.Wake, got != nil; p.done {
 		flaw := []string{
-			"flawless", "bare", "contested", "lapsed", "short", "unconfirmed", "doubted", "stuck", "no quorum",
+			"flawless", "bare", "lapsed", "short", "unconfirmed", "doubted", "stuck", "no quorum",
 		}[got.flaw]
 		ms, flag := e.At.Sub(noon).Milliseconds(), strings.Repeat(", flagged", btoi(got.doubtful || len(got.lone) > 0))
 		fmt.Fprintf(&p.out, "    %d ends: %s, %d results%s\n", ms, flaw, p.g.matchesAbove(got.floor), flag)

@@ -14,18 +14,13 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// maxLoneHandovers is the most shards that are read on the word of less than a quorum.
-const maxLoneHandovers = 4
-
 // flaw is the worst that is wrong with a page, the mildest first.
 type flaw int
 
 const (
 	flawless flaw = iota
-	// bare: so few peers have answered that they may all be lying.
+	// bare: all who have answered may be lying, and others still may answer.
 	bare
-	// contested: one page alone marks some result as superseded.
-	contested
 	// lapsed: it is full, but a quorum say that they may lack posts.
 	lapsed
 	// short: it lacks a record that some page refers to, or a word on a hand-over.
@@ -46,6 +41,8 @@ type gathered struct {
 	doubtful bool
 	doubters int
 	support
+	// contested says that just four pages deny a hand-over that another shows.
+	contested bool
 	// lagging says that the doubt is about our own time, so that no page proves itself.
 	lagging bool
 	// relayed says that the page is from relays, and so stands for all of the term's shards.
@@ -109,15 +106,6 @@ func (g *gather) merge() gathered {
 			got.marks = append(got.marks, p.Body.Marks...)
 		}
 	}
-	// Four pages that list a result overrule its marks. Three may have agreed to show a deleted post.
-	if doubted := g.markedResults(got.marks); len(doubted) > 0 {
-		backers := vouching(pages, doubted)
-		if rest := g.mergePages(backers, pages, g.confirmed); rest.flaw == flawless && len(backers) >= ring.Confirming {
-			got = rest
-		} else {
-			has(contested, quorum.Count(heard, func(p rankedPage) bool { return p.marksAny(doubted) }) == 1)
-		}
-	}
 	dissent := slices.ContainsFunc(heard, g.dissents)
 	got.responders, got.doubters = respondersOf(answers), len(answers)-len(sure)
 	// A peer that will not send what it refers to is a liar, unless many are too busy to.
@@ -150,13 +138,6 @@ func (g *gather) bestOf(pages []rankedPage, doubtful bool) (gathered, bool) {
 	return got, true
 }
 
-func (g *gather) markedResults(marks []wire.Mark) []*posting.Record {
-	if len(marks) == 0 {
-		return nil
-	}
-	return marked(g.pool.results(g.read.Low), marks)
-}
-
 // standard says whether some pages, chosen out of so many, are enough to go by.
 type standard func(pages []rankedPage, outOf int) bool
 
@@ -180,6 +161,9 @@ func (g *gather) mergePages(candidates, all []rankedPage, enough standard) (got 
 		if g.lacksDue(p) && g.isOutOfBytes(p.floor) { // the next read hears it out
 			got.floor = higher(got.floor, p.floor)
 		}
+		if p.Body.Floor.Compare(got.floor) > 0 && g.refutes(p, candidates[:n]) {
+			got.floor = p.Body.Floor
+		}
 	}
 	for _, p := range candidates[:n] {
 		// A reply may have been long on its way, so its age counts from the request.
@@ -195,7 +179,7 @@ func (g *gather) mergePages(candidates, all []rankedPage, enough standard) (got 
 		}
 	}
 	var lone int
-	got.handovers, lone = g.handoversOf(all, got.floor, enough)
+	got.handovers, lone, got.contested = g.handoversOf(all, got.floor, enough)
 	got.folded = g.foldedOf(candidates, got.handovers, enough)
 
 	// A page that is not full can afford to wait for even the newest post, which may be the reader's own.
@@ -211,6 +195,16 @@ func (g *gather) mergePages(candidates, all []rankedPage, enough standard) (got 
 		got.flaw = short
 	}
 	return got
+}
+
+// refutes reports whether a page has a due post that some others neither list nor mark. Those cannot be believed
+// about what lies below that page either.
+func (g *gather) refutes(p rankedPage, others []rankedPage) bool {
+	due := g.askedBetween(p.Body.Floor, lower(g.read.High, posting.LastAt(g.dueUpTo())))
+	return slices.ContainsFunc(due, func(r *posting.Record) bool {
+		accountsFor := func(q rankedPage) bool { return q.lists(r) || q.marks(r) }
+		return p.lists(r) && !slices.ContainsFunc(others, accountsFor)
+	})
 }
 
 // dissents reports whether a page refers to a result that nobody has sent and that matters, and its peer has yet
@@ -241,7 +235,7 @@ func (g *gather) isOutOfBytes(floor posting.ID) bool {
 }
 
 func (g *gather) isBare(got gathered) bool {
-	return got.divided || !got.doubtful && g.Bare(g.Answers())
+	return got.divided || !got.doubtful && g.isHasty(got)
 }
 
 func (g *gather) lacksDue(p rankedPage) bool { return p.floor != higher(p.Body.Floor, g.read.Low) }
@@ -278,36 +272,6 @@ func answersOf(pages []rankedPage) []pageAnswer {
 
 func without[T any](items []T, which func(T) bool) []T {
 	return slices.DeleteFunc(slices.Clone(items), which)
-}
-
-// handoversOf returns the hand-overs to follow, and the number of shards behind those that no quorum shows. Nobody
-// relies on a hand-over before every replica with a lease has it, so one that enough pages lack is left.
-func (g *gather) handoversOf(
-	pages []rankedPage, floor posting.ID, enough standard,
-) (follow []shard.Handover, lone int) {
-	shown, orderOf := map[shard.Handover]int{}, g.read.Shard.OrderOf
-	for _, p := range pages {
-		onPage := map[shard.Handover]bool{}
-		for _, h := range p.Body.Handovers {
-			if !onPage[h] && h.Range.Overlaps(orderOf(floor), orderOf(g.read.High)) {
-				onPage[h] = true
-				shown[h]++
-			}
-		}
-	}
-	// Pages in doubt get here only if the answer will be flagged, and must not leave it to one replica's inventions.
-	for h, n := range shown {
-		mayHave := func(p rankedPage) bool {
-			return orderOf(p.Body.Floor) > h.Range.Last() || slices.Contains(p.Body.Handovers, h)
-		}
-		if n == len(pages) || !enough(without(pages, mayHave), len(pages)) {
-			follow = append(follow, h)
-			if n < g.Needs() {
-				lone += 1 << h.LaneBits
-			}
-		}
-	}
-	return follow, lone
 }
 
 func respondersOf(answers []pageAnswer) (ids []peerid.ID) {

@@ -34,7 +34,7 @@ type progress struct {
 // It begins with the home, unless other shards are given.
 func (s *scan) coverFrom(ctx context.Context, low, high posting.ID, shards ...shard.Shard) coverage {
 	p := &progress{
-		scan: s, coverage: coverage{asOf: time.Now(), marks: markers{}},
+		scan: s, coverage: coverage{asOf: time.Now(), marks: markers{}, marking: map[shard.Shard]markingRead{}},
 		frontier: frontier{low: low, seen: map[shard.Shard]bool{}, only: s.doubted},
 		high:     high, done: make(chan reading, maxReads), allowance: readsPerScan, yields: map[shard.Range]yield{},
 	}
@@ -245,6 +245,7 @@ func (p *progress) take(got reading) bool {
 		p.unstuck()
 	}
 	p.marks.add(got.from.shard, got.marks)
+	p.marking[got.from.shard] = p.marking[got.from.shard].with(got)
 	p.hear(got.testimony)
 	p.unmarked = append(p.unmarked, got.unmarked...)
 	p.lagging = p.lagging || got.lagging

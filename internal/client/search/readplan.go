@@ -31,6 +31,8 @@ type readPlan struct {
 	read wire.Read
 	// markers are those of the marks whose proofs it asks for.
 	markers markers
+	// markingRead is the earlier read of the shard, if it was sure and met marks.
+	markingRead
 	// wanted is the number of results that make the page a full one.
 	wanted  int
 	senders wire.Senders
@@ -63,7 +65,7 @@ type readPlan struct {
 // planRead plans the read of a source down to low when some results have been found.
 func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, found int, padded bool) readPlan {
 	p := readPlan{wanted: min(s.want, MaxLimit-s.slack), plannedAt: time.Now(), networkAt: s.Verifier.Now()}
-	p.markers = s.markers
+	p.markers, p.markingRead = s.markers, s.markingReads[src.shard]
 	p.senders = wire.Senders{Count: 2, Turn: uint8(s.Rand.IntN(ring.Replicas))}
 	lanes := 1 << src.shard.LaneBits
 	if lanes > 1 && lanes <= someLanes && found == 0 {
@@ -107,6 +109,7 @@ func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, found int
 		p.hurried = !s.proofs
 		p.senders.Count += uint8(btoi(src.first && link.Typical >= hurriedLink))
 	}
+	p.hurried = p.hurried || len(p.markedBy) > 0 // any of them may be a standby
 	p.replyBytes, p.briefBytes = replySizes(p.read, len(s.pool.matcher.Terms()), src.first)
 	if !padded {
 		p.replyBytes = 0
@@ -143,7 +146,6 @@ func (g *gather) patience(got gathered) time.Duration {
 		return 0 // too few are left to make a quorum that is sure
 	}
 	return [...]time.Duration{
-		contested:   typical / 2, // the proofs take two round trips, and one more page may spare them
 		lapsed:      g.Link.Late,
 		short:       typical * 5 / 2,
 		unconfirmed: typical * 5 / 2,

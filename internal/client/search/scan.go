@@ -48,8 +48,9 @@ type scan struct {
 	doubted []posting.ID
 	// admitting says that the answer is for an admission.
 	admitting bool
-	// markers have put those in doubt.
-	markers markers
+	// markers have put those in doubt, in markingReads.
+	markers      markers
+	markingReads map[shard.Shard]markingRead
 	// have are the records that need not be sent again.
 	have []wire.Ref
 	// routes, if set, is a lookup of the home that is already under way, and ahead the read that it starts.
@@ -115,6 +116,8 @@ type coverage struct {
 	relayed    bool
 	relayCount int
 	marks      markers
+	// marking has the reads in which those came.
+	marking map[shard.Shard]markingRead
 	testimony
 	// unmarked are the pages whose marks are implied.
 	unmarked []unmarkedPage
@@ -269,7 +272,7 @@ func (s *scan) settleDisputes(ctx context.Context, c coverage) []*posting.Record
 			proof.doubted = append(proof.doubted, record.ID)
 		}
 	}
-	proof.markers = c.marks
+	proof.markers, proof.markingReads = c.marks, c.marking
 	var markers []shard.Shard
 	for _, record := range disputed {
 		markers = append(markers, c.marks.of(record)...)

@@ -3,6 +3,7 @@ package search
 import (
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
@@ -86,20 +87,10 @@ func (s *scan) weighTestimony(c *coverage) {
 	}
 }
 
-// vouching returns the pages that list all of some results, and mark none.
-func vouching(pages []rankedPage, results []*posting.Record) []rankedPage {
-	return without(pages, func(p rankedPage) bool { return p.marksAny(results) || len(without(results, p.lists)) > 0 })
-}
-
 func (p rankedPage) lists(r *posting.Record) bool { return slices.Contains(p.Body.Listed, refOf(r)) }
 
-func (p rankedPage) marksAny(results []*posting.Record) bool {
-	return len(marked(results, p.Body.Marks)) > 0
-}
-
-// marked returns the results that some marks bear on.
-func marked(results []*posting.Record, marks []wire.Mark) []*posting.Record {
-	return without(results, func(r *posting.Record) bool { return !slices.Contains(marks, wire.MarkOf(r.ID)) })
+func (p rankedPage) marks(r *posting.Record) bool {
+	return slices.Contains(p.Body.Marks, wire.MarkOf(r.ID))
 }
 
 // markers has the shards whose pages bear each mark.
@@ -116,4 +107,25 @@ func (m markers) add(by shard.Shard, marks []wire.Mark) {
 // of returns those that have marked a record and can hold it.
 func (m markers) of(r *posting.Record) []shard.Shard {
 	return without(m[wire.MarkOf(r.ID)], func(s shard.Shard) bool { return !s.Holds(r.ID) })
+}
+
+// markingRead is what a read that met marks leaves to the read for their proofs.
+type markingRead struct {
+	// routes spare that one a lookup.
+	routes []overlay.Route
+	// markedBy are the holders whose pages have marks or imply some. No number of other pages answers for them.
+	markedBy []peerid.ID
+}
+
+// with adds a read of the same shard, unless its page is in doubt or from relays.
+func (m markingRead) with(got reading) markingRead {
+	if got.doubtful || got.relayed {
+		return m
+	}
+	for _, a := range got.by.Answers() {
+		if len(a.Body.Marks) > 0 || !a.Body.Unmarked.IsZero() {
+			m.routes, m.markedBy = got.by.Routes(), append(m.markedBy, a.From)
+		}
+	}
+	return m
 }
