@@ -140,6 +140,7 @@ func (s *scan) drive(ctx context.Context, g *gather, first bool) gathered {
 		g.takeUnproven()
 	}
 	failure := *g.failure()
+	failure.cutShort = time.Since(g.FollowedAt()) < g.TimeToAnswer()
 	for _, page := range g.ranked(g.Answers()) {
 		failure.marks = append(failure.marks, page.Body.Marks...)
 	}

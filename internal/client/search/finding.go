@@ -80,7 +80,8 @@ func findingOf(p *pool, c coverage, q quest) finding {
 func (c coverage) mayBeSuperseded(r *posting.Record, p *pool) bool {
 	due := r.Kind != posting.Post || r.ID.Order() <= posting.OrderAt(p.verifier.Now().Add(-hot.NotYetDue))
 	holds := func(s *source) bool { return len(s.mayHold([]posting.ID{r.ID})) > 0 }
-	return slices.Contains(c.unweighed, wire.MarkOf(r.ID)) || c.responded && due && slices.ContainsFunc(c.unread, holds)
+	unread := (c.responded || c.cutShort) && slices.ContainsFunc(c.unread, holds)
+	return slices.Contains(c.unweighed, wire.MarkOf(r.ID)) || due && unread
 }
 
 // page cuts the results to a limit, and says where the search goes on, if it does.

@@ -43,6 +43,8 @@ type gathered struct {
 	support
 	// contested says that just four pages deny a hand-over that another shows.
 	contested bool
+	// cutShort says that there is no page because time ran out, before some holders had had theirs.
+	cutShort bool
 	// lagging says that the doubt is about our own time, so that no page proves itself.
 	lagging bool
 	// relayed says that the page is from relays, and so stands for all of the term's shards.

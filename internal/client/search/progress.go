@@ -236,7 +236,7 @@ func (p *progress) take(got reading) bool {
 		p.responders = got.responders
 	}
 	if !got.usable() {
-		p.unweighed = got.marks
+		p.unweighed, p.cutShort = got.marks, got.cutShort
 		return false
 	}
 	p.tell(homeResponded)

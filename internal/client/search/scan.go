@@ -127,6 +127,8 @@ type coverage struct {
 	unread []*source
 	// unweighed are the marks of pages that made no quorum.
 	unweighed []wire.Mark
+	// cutShort says that those pages may be just the liars', which come first.
+	cutShort bool
 	// listed says that some replica has listed or marked a record, in a quorum or not.
 	listed bool
 }

@@ -37,7 +37,7 @@ func (w *world) plantRivalLanes() (ids []string) {
 }
 
 // pageThroughLanes reads long pages with no pause, beside two replicas that show deleted posts.
-// It returns an error if any is flagged.
+// None may show one, and it returns an error if any is flagged.
 func (w *world) pageThroughLanes(reader *device) error {
 	w.lanesStayOpen = true
 	w.corrupt(w.replicas(wordShard())[1:3], resurrect())
@@ -49,15 +49,11 @@ func (w *world) pageThroughLanes(reader *device) error {
 	}
 	time.Sleep(due)
 	var found []string
-	request, flagged, deleted := api.Request{Query: word, Limit: api.MaxLimit}, 0, 0
+	request, flagged := api.Request{Query: word, Limit: api.MaxLimit}, 0
 	for range 60 {
 		answer := must(reader.Search(w.ctx, request))
 		for _, post := range answer.Results {
-			if answer.Partial && !slices.Contains(saved, post.ID) {
-				deleted++
-			} else {
-				found = append(found, post.ID)
-			}
+			found = append(found, post.ID)
 		}
 		if answer.Partial {
 			flagged++
@@ -71,7 +67,7 @@ func (w *world) pageThroughLanes(reader *device) error {
 		w.Errorf("the pages have %d posts, not the %d that are saved", len(found), len(saved))
 	}
 	if flagged > 0 {
-		return fmt.Errorf("%d pages are flagged, and they show %d deleted posts", flagged, deleted)
+		return fmt.Errorf("%d pages are flagged", flagged)
 	}
 	return nil
 }
