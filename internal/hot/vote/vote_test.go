@@ -37,18 +37,28 @@ func refAt(ago time.Duration, version byte) wire.Ref {
 func ballotOf(candidates wire.Refs, lists ...wire.Refs) wire.Ballot {
 	var ballots []wire.Ballot
 	for n, list := range lists {
-		ballots = append(ballots, storm.Cast(keyOf(n), wire.Vote{CastMS: noon.UnixMilli()}, list))
+		ballots = append(ballots, storm.Cast(keyOf(n), wire.Vote{CastMS: noon.UnixMilli()}, postsOf(list)))
 	}
-	return Join(ballots, candidates)
+	return Join(ballots, postsOf(candidates))
+}
+
+func postsOf(refs wire.Refs) (posts []*posting.Record) {
+	for _, ref := range refs {
+		post := &posting.Record{Kind: posting.Post, ID: posting.FirstAt(ref.Order())}
+		copy(post.Sum[:], ref[8:])
+		posts = append(posts, post)
+	}
+	return posts
 }
 
 // The honest holders may disagree about a post that is on its way. A relay picks any of the votes, and strangers' too.
+// Four liars can make a ballot of four, which its reader checks with the other holders.
 func TestHostileHoldersAndRelaysNeitherHideNorBringBack(t *testing.T) {
 	passing, saved, deleted := refAt(time.Second, 0), refAt(time.Minute, 0), refAt(time.Hour, 0)
 	all, proven := wire.Refs{passing, saved, deleted}, 0
-	for seed := range uint64(400) {
+	for seed := range uint64(2000) {
 		rng := rand.New(rand.NewPCG(seed, 1))
-		hostile := 2 + rng.IntN(2)
+		hostile := 2 + rng.IntN(3)
 		lists := make([]wire.Refs, len(holders)+2)
 		for n := range lists {
 			if lists[n] = all[rng.IntN(2):2]; n < hostile || n >= len(holders) {
@@ -59,7 +69,7 @@ func TestHostileHoldersAndRelaysNeitherHideNorBringBack(t *testing.T) {
 		rng.Shuffle(len(b.Votes), func(i, j int) { b.Votes[i], b.Votes[j] = b.Votes[j], b.Votes[i] })
 		b.Votes = b.Votes[:Fewest+rng.IntN(4)]
 		o, ok := Count(b, shard.Posts, holders)
-		if !ok || !storm.IsGenuine(b) || noon.Sub(o.AsOf) > 10*time.Second {
+		if !ok || !storm.IsGenuine(b) || noon.Sub(o.AsOf) > 10*time.Second || hostile == Fewest && len(o.Voters) < Conclusive {
 			continue
 		}
 		if proven++; !slices.Contains(o.Results, saved) || slices.Contains(o.Results, deleted) {
@@ -71,7 +81,7 @@ func TestHostileHoldersAndRelaysNeitherHideNorBringBack(t *testing.T) {
 	}
 }
 
-// Whatever rule a reader has, it hides a post in the one run or refuses a true page in the other.
+// No rule of counting tells them apart, so a reader has to ask the other holders.
 func TestFourLiarsSendTheBallotOfFourHonestHolders(t *testing.T) {
 	saved := wire.Refs{refAt(time.Minute, 0)}
 	picked := ballotOf(saved, nil, nil, nil, nil, saved, saved, saved)
@@ -123,7 +133,7 @@ func TestAPersonIsNotLostBetweenVersions(t *testing.T) {
 	if o, ok := Count(ballotOf(all, former, former, latter, latter, nil, nil), content, holders); ok {
 		t.Errorf("two votes for each version prove %d results", len(o.Results))
 	}
-	o, _ := Count(ballotOf(all, former, latter, latter, latter, latter), content, holders)
+	o, _ := Count(ballotOf(all, former, latter, latter, latter, latter, latter), content, holders)
 	if !slices.Equal(o.Results, latter) {
 		t.Errorf("one vote for an old version leaves %d results", len(o.Results))
 	}
@@ -132,7 +142,7 @@ func TestAPersonIsNotLostBetweenVersions(t *testing.T) {
 func TestAListThatIsCutSaysNothingOfWhatRanksAfterIt(t *testing.T) {
 	all := wire.Refs{refAt(time.Minute, 0), refAt(time.Second, 0), refAt(time.Hour, 0)}
 	b := ballotOf(all, all, all, all, all)
-	b = Join([]wire.Ballot{b, storm.Cast(keyOf(5), wire.Vote{Cut: true}, all[:1])}, all)
+	b = Join([]wire.Ballot{b, storm.Cast(keyOf(5), wire.Vote{Cut: true}, postsOf(all[:1]))}, postsOf(all))
 	if o, _ := Count(b, shard.Prefix("a").Shard.Content(), holders); !o.Cut || !slices.Equal(o.Results, all[:1]) {
 		t.Errorf("it proves %d results (cut: %t)", len(o.Results), o.Cut)
 	}
