@@ -25,6 +25,8 @@ type Page struct {
 
 	// Ballot is set once it has been counted, and the rest is its outcome.
 	Ballot wire.Ballot
+	// Bare says that it rests on just four votes, which a relay may have picked.
+	Bare bool
 	// Matches has every result from Floor up that was saved by AsOf, or if Cut, those that rank before its last.
 	Floor posting.ID
 	Cut   bool
@@ -116,10 +118,10 @@ func (r Receipt) Signed(p Page, reply *wire.Page, holders lease.Set) (Page, bool
 		return p, false
 	}
 	p.Ballot, p.Floor, p.Cut, p.Cast, p.AsOf = reply.Ballot, outcome.Floor, outcome.Cut, outcome.Cast, r.Now.Add(-age)
-	p.Responders = outcome.Voters[:min(len(outcome.Voters), ring.Replicas)]
+	p.Responders, p.Bare = outcome.Voters[:min(len(outcome.Voters), ring.Replicas)], len(outcome.Voters) < vote.Conclusive
 
 	results := slices.DeleteFunc(outcome.Results, func(ref wire.Ref) bool { return ref.Order() > r.Read.High.Order() })
-	sent := RecordsFor(results, p.Matches)
+	sent := RecordsFor(reply.Ballot, results, p.Matches)
 	for len(sent) > 0 && !r.mayEndAt(results[len(sent)-1], results[len(sent):], &outcome) {
 		sent = sent[:len(sent)-1]
 	}
@@ -151,8 +153,11 @@ func (r Receipt) mayEndAt(last wire.Ref, unsent wire.Refs, outcome *vote.Outcome
 	})
 }
 
-// RecordsFor returns the records of some references, up to the first that is lacking.
-func RecordsFor(refs wire.Refs, records []*posting.Record) (found []*posting.Record) {
+// RecordsFor returns the records of some of a ballot's candidates, up to the first that is lacking.
+func RecordsFor(b wire.Ballot, refs wire.Refs, records []*posting.Record) (found []*posting.Record) {
+	records = slices.DeleteFunc(slices.Clone(records), func(r *posting.Record) bool {
+		return r.Kind == posting.Profile && !vote.Names(b, r)
+	})
 	have := RefsTo(records)
 	for _, ref := range refs {
 		i := slices.Index(have, ref)

@@ -2,6 +2,7 @@ package hot
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -30,14 +31,14 @@ func gapIn(
 	var holders lease.Set
 	for n, list := range lists {
 		v := wire.Vote{CastMS: now.UnixMilli(), Cut: due.Kind == posting.Profile}
-		ballots = append(ballots, query.Cast(numberedKey(n), v, RefsTo(list)))
+		ballots = append(ballots, query.Cast(numberedKey(n), v, list))
 		holders = append(holders, peerid.Peer{ID: ballots[n].Votes[0].By})
 	}
 	matcher, err := read.Filter.Compile()
 	if err != nil {
 		t.Fatal(err)
 	}
-	reply := wire.Page{Ballot: vote.Join(ballots, RefsTo(candidates))}
+	reply := wire.Page{Ballot: vote.Join(ballots, candidates)}
 	receipt := Receipt{Read: &read, Matcher: matcher, Wanted: 20, Asked: now, Now: now, NetworkNow: now}
 	page, proven := receipt.Signed(PageOf(matcher, sent, nil), &reply, holders)
 	if !proven || !query.IsGenuine(reply.Ballot) || slices.Contains(page.Matches, due) {
@@ -128,5 +129,35 @@ func TestThreeHoldersAndARelayCannotHideAPersonBehindFartherOnes(t *testing.T) {
 	candidates := slices.Concat(sent, nearest, last)
 	if gap := gapIn(t, read, nearest[0], candidates, sent, theirs, theirs, theirs, honest, honest, honest); gap != nil {
 		t.Error(gap)
+	}
+}
+
+// A real pair takes 2^32 hashes, so the twin is given the start of the listed profile's sum.
+func TestATwinOfAVotedProfileDoesNotStandInForIt(t *testing.T) {
+	read := wire.Read{Shard: shard.Prefix("ana").Shard, High: shard.Top()}
+	read.Filter = shard.Filter{Mode: shard.Resembling, Text: "ana"}
+	matcher, err := read.Filter.Compile()
+	listed, err1 := posting.Signer{Secret: numberedKey(0)}.Profile(2, "anabel", "", "")
+	twin, err2 := posting.Signer{Secret: numberedKey(0)}.Profile(1, "anastasia", "", "")
+	if err = errors.Join(err, err1, err2); err != nil {
+		t.Fatal(err)
+	}
+	copy(twin.Sum[:8], listed.Sum[:])
+	query, now := vote.Query{Home: read.Shard, Filter: read.Filter}, time.Now()
+	var ballots []wire.Ballot
+	var holders lease.Set
+	for n := range vote.Most {
+		ballots = append(ballots, query.Cast(numberedKey(n), wire.Vote{CastMS: now.UnixMilli()}, []*posting.Record{listed}))
+		holders = append(holders, peerid.Peer{ID: ballots[n].Votes[0].By})
+	}
+	receipt := Receipt{Read: &read, Matcher: matcher, Wanted: 1, Asked: now, Now: now, NetworkNow: now}
+	for _, named := range []*posting.Record{listed, twin} {
+		for _, sent := range []*posting.Record{listed, twin} {
+			reply := wire.Page{Ballot: vote.Join(ballots, []*posting.Record{named})}
+			_, proven := receipt.Signed(PageOf(matcher, []*posting.Record{sent}, nil), &reply, holders)
+			if proven = proven && query.IsGenuine(reply.Ballot); proven != (named == listed && sent == listed) {
+				t.Errorf("a ballot that names %s proves %s: %t", named.Username, sent.Username, proven)
+			}
+		}
 	}
 }

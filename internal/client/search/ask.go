@@ -26,7 +26,7 @@ const (
 	// refBytes is that of a reference or a hand-over, tieBytes the rest of a sum, and pageBytes the rest of a page.
 	refBytes, tieBytes, pageBytes = 14, 9, 120
 	// RelayedBytes is what a relay adds: the votes for its page, and a few tombstones.
-	RelayedBytes = 150*vote.Ample + 130*wire.FewShadows
+	RelayedBytes = 150*vote.Most + 130*wire.FewShadows
 	// fewMatchesBytes is what one datagram earns, and enough for most queries of three words or of one whole name.
 	fewMatchesBytes = 2200
 	// longPageBytes is what two earn. Posts in some languages fill it.

@@ -48,6 +48,9 @@ type gather struct {
 	quorate, askedForRecords time.Time
 	// servedBy is the relay whose page ended the read.
 	servedBy peerid.ID
+	// checksVotes is set while a relay's page of four votes awaits the other holders, and votesRefuted once one of
+	// those has contradicted such a page.
+	checksVotes, votesRefuted bool
 	// onTime are the contacts whose clocks bear out the reader's time.
 	onTime []peerid.ID
 	// laterClocks counts those whose clocks are ahead of it, and lag is the most that any is.

@@ -192,7 +192,7 @@ func (p *player) result(verb string, from peerid.Peer) *quorum.Result[wire.Page]
 	} else if p.has("empty") {
 		posts = nil
 	}
-	page.Ballot = p.ballotFor(hot.RefsTo(posts))
+	page.Ballot = p.ballotFor(posts)
 	if p.has("cut") {
 		posts, page.Floor = nil, p.g.read.High
 	}
@@ -219,7 +219,7 @@ func (p *player) result(verb string, from peerid.Peer) *quorum.Result[wire.Page]
 	return result
 }
 
-func (p *player) ballotFor(results wire.Refs) wire.Ballot {
+func (p *player) ballotFor(results []*posting.Record) wire.Ballot {
 	query := vote.Query{Network: p.g.pool.verifier.Network, Home: p.g.read.Shard, Filter: p.g.read.Filter}
 	v := wire.Vote{CastMS: noon.UnixMilli() - int64(btoi(p.has("stale")))*hot.MaxAge.Milliseconds()}
 	var ballots []wire.Ballot

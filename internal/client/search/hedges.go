@@ -26,9 +26,9 @@ func hasAnswered(p *pagePeer) bool { return p.Answer != nil }
 func (g *gather) replicasDue(gathered) bool {
 	c := &g.counsel
 	switch {
-	case g.direct || !g.advised:
+	case g.direct || !g.advised || g.votesRefuted:
 		return true
-	case c.shields >= max(witnesses, c.cold):
+	case g.checksVotes || c.shields >= max(witnesses, c.cold):
 		return false
 	}
 	return c.cold >= witnesses || len(g.Routes()) > 0 && g.hopefulRelays() == 0

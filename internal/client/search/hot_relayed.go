@@ -52,7 +52,7 @@ func (c *counsel) note(route overlay.Route, first bool, within func(wire.Reach) 
 
 // relaysDue: some are known. Replicas that have been asked already are left to it, unless they are shielded or busy.
 func (g *gather) relaysDue(gathered) bool {
-	return len(g.counsel.spare) > 0 && (!g.direct || !g.advised || g.counsel.shields > 0 || g.refusals() > 0)
+	return len(g.counsel.spare) > 0 && !g.checksVotes && (!g.direct || !g.advised || g.counsel.shields > 0 || g.refusals() > 0)
 }
 
 // askRelays keeps two requests out that are not late, since one relay in five is silent or cold.
@@ -98,15 +98,23 @@ func (g *gather) hopefulRelays() (n int) {
 
 // fromRelay returns the first of the relays' pages that is proven, and adds it to the pool.
 func (g *gather) fromRelay() (got gathered, ok bool) {
+	g.checksVotes = false
 	for _, a := range g.Relayed() {
 		page, proven := g.proven(a)
 		if !proven || !g.isTimeBorneOut(a) {
 			continue
 		}
+		verdict := upheld
+		if page.Bare {
+			verdict = g.checkVotes(page)
+		}
+		if g.checksVotes = g.checksVotes || verdict == pending; verdict == pending || verdict == refuted {
+			continue
+		}
 		g.pool.addPage(page)
 		g.servedBy = a.From
 		got = gathered{relayed: true, floor: page.Floor, responders: page.Responders, asOf: page.AsOf}
-		got.confirmed = page.Matches
+		got.confirmed, got.doubtful = page.Matches, verdict == unchecked
 		if len(page.Ballot.Votes) > 0 {
 			voted := wire.Page{Listed: hot.RefsTo(page.Matches), Floor: page.Floor, Unmarked: wire.Orders{End: math.MaxUint64}}
 			got.unmarked = []unmarkedPage{g.unmarked(&voted)}

@@ -16,10 +16,10 @@ import (
 const (
 	// Fewest votes for a candidate make it a result, and as many without it make it none.
 	Fewest = ring.Confirming
-	// Most is the votes of a full ballot, which never do both.
+	// Conclusive votes that agree include an honest holder's, even if a relay has picked four liars'.
+	Conclusive = Fewest + 1
+	// Most is the votes of a full ballot. They are conclusive even to a reader that does not know one of the voters.
 	Most = 6
-	// Ample votes still count with a reader that does not know one of the voters.
-	Ample = Fewest + 1
 )
 
 // Outcome is what a ballot proves.
@@ -41,26 +41,30 @@ func (o *Outcome) ShowsOrder(first, second wire.Ref) bool {
 	b := o.counted
 	i, j := slices.Index(b.Candidates, first), slices.Index(b.Candidates, second)
 	both := quorum.Count(b.Votes, func(v wire.Vote) bool { return lists(v, i) && lists(v, j) })
-	return both >= min(Fewest, votesFor(b, j))
+	return both >= min(neededOf(b), votesFor(b, j))
 }
 
 // Count returns the outcome of the holders' votes in a genuine ballot, and false if they are too few.
+// The outcome is as of a time for which five of them agree, or all if they are four.
 func Count(b wire.Ballot, content shard.Content, holders lease.Set) (Outcome, bool) {
 	b.Votes = slices.DeleteFunc(slices.Clone(b.Votes), func(v wire.Vote) bool { return !holders.Has(v.By) })
 	if len(b.Votes) < Fewest {
 		return Outcome{}, false
 	}
 	o, end := commonGround(b)
+	needed := neededOf(b)
 	for i, ref := range b.Candidates[:end] {
-		switch votes := votesFor(b, i); {
-		case ref.Order() < o.Floor.Order():
-		case votes >= Fewest:
+		if ref.Order() < o.Floor.Order() {
+			continue
+		}
+		votes := votesFor(b, i)
+		if votes >= Fewest {
 			o.Results = append(o.Results, ref)
-		case content != shard.Posts:
-			if !isSettled(b, ref.Order()) {
-				return Outcome{}, false
-			}
-		case len(b.Votes)-votes < Fewest: // mostly a post that is still on its way to the others
+		}
+		if content != shard.Posts && !isSettled(b, ref.Order(), needed) {
+			return Outcome{}, false
+		}
+		if content == shard.Posts && max(votes, len(b.Votes)-votes) < needed { // mostly it is still on its way
 			o.AsOf = earlier(o.AsOf, posting.FirstAt(ref.Order()).Time().Add(-posting.ClockSlack))
 		}
 	}
@@ -84,23 +88,25 @@ func commonGround(b wire.Ballot) (o Outcome, end int) {
 	return o, end
 }
 
+func neededOf(b wire.Ballot) int { return min(len(b.Votes), Conclusive) }
+
 func votesFor(b wire.Ballot, candidate int) int {
 	return quorum.Count(b.Votes, func(v wire.Vote) bool { return lists(v, candidate) })
 }
 
 // isSettled reports whether a person is shown in some version, or omitted in all. Versions have the same order.
-func isSettled(b wire.Ballot, order uint64) bool {
+func isSettled(b wire.Ballot, order uint64, needed int) bool {
 	lacking := slices.Clone(b.Votes)
 	for i, ref := range b.Candidates {
 		if ref.Order() != order {
 			continue
 		}
-		if votesFor(b, i) >= Fewest {
+		if votesFor(b, i) >= needed {
 			return true
 		}
 		lacking = slices.DeleteFunc(lacking, func(v wire.Vote) bool { return lists(v, i) })
 	}
-	return len(lacking) >= Fewest
+	return len(lacking) >= needed
 }
 
 func earlier(a, b time.Time) time.Time { return slices.MinFunc([]time.Time{a, b}, time.Time.Compare) }

@@ -9,6 +9,7 @@ import (
 	"github.com/murmur-search/murmur/internal/base/codec"
 	"github.com/murmur-search/murmur/internal/base/network"
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
@@ -24,18 +25,36 @@ type Query struct {
 }
 
 // message returns the bytes that are signed. They do not depend on the other candidates.
-func (q Query) message(v wire.Vote, candidates wire.Refs) []byte {
-	listed := Listed(v, candidates)
+func (q Query) message(v wire.Vote, b wire.Ballot) []byte {
+	listed, rests := Listed(v, b.Candidates), Listed(v, b.Rests)
 	v.Lists, v.Signature = nil, nil
-	encoded, _ := codec.Marshal([]any{q.Home, q.Filter, v, listed}) // these types always encode
+	encoded, _ := codec.Marshal([]any{q.Home, q.Filter, v, listed, rests}) // these types always encode
 	return slices.Concat([]byte("page "), q.Network[:], encoded)
 }
 
 // Cast completes a vote for some results, and returns a ballot of it alone.
-func (q Query) Cast(key ed25519.PrivateKey, v wire.Vote, results wire.Refs) wire.Ballot {
-	v.By, v.Lists = peerid.ID(key[ed25519.SeedSize:]), bitsFor(results, results)
-	v.Signature = ed25519.Sign(key, q.message(v, results))
-	return wire.Ballot{Candidates: results, Votes: []wire.Vote{v}}
+func (q Query) Cast(key ed25519.PrivateKey, v wire.Vote, results []*posting.Record) (b wire.Ballot) {
+	b = unvoted(results)
+	v.By, v.Lists = peerid.ID(key[ed25519.SeedSize:]), bitsFor(b.Candidates, b.Candidates)
+	v.Signature = ed25519.Sign(key, q.message(v, b))
+	b.Votes = []wire.Vote{v}
+	return b
+}
+
+func unvoted(candidates []*posting.Record) (b wire.Ballot) {
+	for _, r := range candidates {
+		if b.Candidates = append(b.Candidates, wire.RefOf(r.ID, r.Sum)); r.Kind == posting.Profile {
+			b.Rests = append(b.Rests, wire.RestOf(r.Sum))
+		}
+	}
+	return b
+}
+
+// Names reports whether a record is one of a ballot's candidates. An author can make two profiles with one
+// reference, and the twin of a listed one could rank anywhere.
+func Names(b wire.Ballot, r *posting.Record) bool {
+	i := slices.Index(b.Candidates, wire.RefOf(r.ID, r.Sum))
+	return i >= 0 && (r.Kind != posting.Profile || i < len(b.Rests) && b.Rests[i] == wire.RestOf(r.Sum))
 }
 
 // IsGenuine reports whether a ballot is well formed, and each vote signed by its voter.
@@ -43,21 +62,23 @@ func (q Query) IsGenuine(b wire.Ballot) bool {
 	if len(b.Votes) > Most || len(b.Candidates) > Most*longestList {
 		return false
 	}
-	// A candidate that stood twice could have its votes divided.
-	if hasRepeats(b.Candidates) || hasRepeats(votersOf(b.Votes)) {
+	if HasTwins(b) || hasRepeats(votersOf(b.Votes)) {
 		return false
 	}
 	return !slices.ContainsFunc(b.Votes, func(v wire.Vote) bool {
-		return !network.Verify(v.By[:], q.message(v, b.Candidates), v.Signature)
+		return !network.Verify(v.By[:], q.message(v, b), v.Signature)
 	})
 }
 
+// HasTwins reports whether a reference stands twice, so that its votes could be divided.
+func HasTwins(b wire.Ballot) bool { return hasRepeats(b.Candidates) }
+
 // Join puts ballots together. The candidates must be all of theirs, in an order that each of them keeps.
-func Join(ballots []wire.Ballot, candidates wire.Refs) wire.Ballot {
-	joined := wire.Ballot{Candidates: candidates}
+func Join(ballots []wire.Ballot, candidates []*posting.Record) wire.Ballot {
+	joined := unvoted(candidates)
 	for _, b := range ballots {
 		for _, v := range b.Votes {
-			v.Lists = bitsFor(Listed(v, b.Candidates), candidates)
+			v.Lists = bitsFor(Listed(v, b.Candidates), joined.Candidates)
 			joined.Votes = append(joined.Votes, v)
 		}
 	}
@@ -65,7 +86,7 @@ func Join(ballots []wire.Ballot, candidates wire.Refs) wire.Ballot {
 }
 
 // Listed returns the candidates that a vote is for.
-func Listed(v wire.Vote, candidates wire.Refs) (listed wire.Refs) {
+func Listed[S ~[]E, E any](v wire.Vote, candidates S) (listed S) {
 	for i, ref := range candidates {
 		if lists(v, i) {
 			listed = append(listed, ref)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/hot/vote"
 	"github.com/murmur-search/murmur/internal/proto/wire"
@@ -40,19 +41,27 @@ func TestHoldersThatVoteForAnEmptyPageHideNothing(t *testing.T) {
 	}
 }
 
-func voteForNothing(liars []*device, lies *atomic.Int64) []trick {
+func voteForNothing(liars []*device, lies *atomic.Int64) []trick { return voteAsOne(liars, nil, lies) }
+
+// voteAsOne has holders vote for just these posts, and relays send all of the liars' votes.
+func voteAsOne(liars []*device, posts []*posting.Record, lies *atomic.Int64) []trick {
+	var records wire.Records
+	for _, post := range posts {
+		records = append(records, post.Raw)
+	}
 	reply := func(ballots ...wire.Ballot) (wire.Reply[wire.Page], error) {
 		lies.Add(1)
-		return wire.Reply[wire.Page]{Serving: true, Body: wire.Page{Ballot: vote.Join(ballots, nil)}}, nil
+		page := wire.Page{Ballot: vote.Join(ballots, posts), Records: records}
+		return wire.Reply[wire.Page]{Serving: true, Body: page}, nil
 	}
 	return []trick{
 		on(wire.VoteMethod, func(c readCall) (wire.Reply[wire.Page], error) {
-			return reply(c.voteFor(&c.request.Body, nil))
+			return reply(c.voteFor(&c.request.Body, posts))
 		}),
 		on(wire.RelayMethod, func(c readCall) (wire.Reply[wire.Page], error) {
 			var ballots []wire.Ballot
 			for _, liar := range liars {
-				ballots = append(ballots, liar.agent.voteFor(&c.request.Body, nil))
+				ballots = append(ballots, liar.agent.voteFor(&c.request.Body, posts))
 			}
 			return reply(ballots...)
 		}),

@@ -72,7 +72,7 @@ func withholdPages(kinds ...concealment) []trick {
 }
 
 // voteFor signs that a query has just these results.
-func (a *agent) voteFor(read *wire.Read, results wire.Refs) wire.Ballot {
+func (a *agent) voteFor(read *wire.Read, results []*posting.Record) wire.Ballot {
 	query := vote.Query{Network: a.captive.Rules.ID(), Home: read.Shard, Filter: read.Filter}
 	return query.Cast(a.captive.Key, wire.Vote{CastMS: time.Now().UnixMilli()}, results)
 }

@@ -62,6 +62,8 @@ type Target struct {
 	Nth int
 	// Standby is set if a read asks the peer as one. Those are left out of Nth.
 	Standby bool
+	// Aside is set if it is asked about a relay's page. The set that it names is then not followed.
+	Aside bool
 	// Records asks a read for more than references.
 	Records bool
 	// Repeat is set when the peer has already answered once.
@@ -220,7 +222,7 @@ func (c *Canvass[T]) receive(result *Result[T]) {
 		c.call(p)
 		return
 	}
-	if c.busy = c.busy || busy; result.Err == nil {
+	if c.busy, p.Busy = c.busy || busy, busy; result.Err == nil {
 		c.hear(p, reply)
 	}
 	// There are other relays, but no other replicas.
@@ -241,7 +243,7 @@ func (c *Canvass[T]) hear(p *Respondent[T], reply wire.Reply[T]) {
 	if n := len(reply.Set); n > 0 && n <= ring.Replicas {
 		p.set, p.Named = reply.Set, reply.Set.Name()
 	}
-	if !p.isRelay() && (reply.Serving || len(reply.Set) > 0) && c.roster.addWord(p.ID, p.set) {
+	if !p.isRelay() && (reply.Serving || len(reply.Set) > 0) && c.roster.addWord(p.ID, p.set) && !p.Aside {
 		c.askSet(p.set, false)
 	}
 	if reply.Serving {

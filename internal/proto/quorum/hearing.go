@@ -3,6 +3,7 @@ package quorum
 import (
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
 )
 
@@ -21,4 +22,13 @@ func (c *Canvass[T]) AwaitsContacts() bool {
 		return false
 	}
 	return !c.Due(routes[0].Began.Add(c.TimeToAnswer()))
+}
+
+// AskAside asks one holder for references, unless it has been asked, and returns it. That is nil if no more may be asked.
+func (c *Canvass[T]) AskAside(holder peerid.Peer) *Respondent[T] {
+	to := Target{Peer: holder, Standby: true, Aside: true}
+	if c.find(to) == nil {
+		c.add(&Respondent[T]{Target: to})
+	}
+	return c.find(to)
 }

@@ -50,7 +50,9 @@ type Respondent[T any] struct {
 	Since time.Time
 	// Waiting says that it may yet answer, and Refused that it has been too busy to send records.
 	Waiting, Refused bool
-	Answer           *Answer[T]
+	// Busy says that its latest reply was that it is.
+	Busy   bool
+	Answer *Answer[T]
 
 	set   lease.Set
 	place ring.Position

@@ -33,4 +33,6 @@ type Ballot struct {
 	// Candidates are all that any vote lists, in the order of the results.
 	Candidates Refs   `cbor:"1,keyasint,omitzero"`
 	Votes      []Vote `cbor:"2,keyasint,omitzero"`
+	// Rests has the rest of each candidate's sum, if they are profiles.
+	Rests []uint64 `cbor:"3,keyasint,omitzero"`
 }

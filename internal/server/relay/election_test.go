@@ -39,7 +39,7 @@ func TestTwoVotersCannotSpoilAPage(t *testing.T) {
 			}
 			v.CastMS = noon.UnixMilli()
 			key := ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32d", n))
-			ballot := vote.Query{Home: read.Shard}.Cast(key, v, hot.RefsTo(list))
+			ballot := vote.Query{Home: read.Shard}.Cast(key, v, list)
 			e.holders = append(e.holders, peerid.Peer{ID: ballot.Votes[0].By})
 			e.add(ballot.Votes[0].By, hot.Page{Matches: list}, ballot)
 		}

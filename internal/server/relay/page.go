@@ -45,7 +45,7 @@ func (p *relayPage) betters(last *relayPage, networkNow time.Time) bool {
 	case !last.isProven(networkNow):
 		return true
 	case p.isSigned() && last.isSigned():
-		return p.Cast.After(last.Cast)
+		return p.worth().After(last.worth())
 	case p.IsFull(api.DefaultLimit) != last.IsFull(api.DefaultLimit) && p.isProven(networkNow):
 		return p.IsFull(api.DefaultLimit) // the readers of a short one go on to the home
 	case last.isSigned():
@@ -54,6 +54,10 @@ func (p *relayPage) betters(last *relayPage, networkNow time.Time) bool {
 	lasts := p.lifeLeft(networkNow) >= min(last.lifeLeft(networkNow), leastLife)
 	return lasts || p.isSigned() && !last.isBrisk(networkNow)
 }
+
+// worth orders signed pages by the dates of their votes. A hostile parent can always have the newest four, so a bare
+// page counts as two ticks older.
+func (p *relayPage) worth() time.Time { return p.Cast.Add(-time.Duration(btoi(p.Bare)) * 2 * hot.Tick) }
 
 // repeats reports whether neither page has votes, and this one has every post of the last.
 func (p *relayPage) repeats(last *relayPage) bool {

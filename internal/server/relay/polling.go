@@ -28,6 +28,7 @@ type poll struct {
 	out int
 	// askedInFull are the holders that have been asked for records, and busy those that are to be asked again.
 	askedInFull, busy lease.Set
+	metBusy           bool
 }
 
 type pollAnswer struct {
@@ -63,7 +64,8 @@ func (f *feed) pollHolders(last *relayPage) hot.Page {
 		}
 		read, good := f.readFor(f.depth-2*hot.PageSlack, nil), false
 		best, good = p.outcome(f.receiptFor(f.topic, &read, time.Now()))
-		if good && (isLate || len(best.Ballot.Votes) >= vote.Ample) {
+		// Every reader of a bare page asks the holders that have not voted, which those that are busy could not bear.
+		if good && (isLate && (!best.Bare || !p.metBusy) || len(best.Ballot.Votes) == vote.Most) {
 			break
 		}
 		sending = sending || p.askForLacking(ctx)
@@ -74,7 +76,7 @@ func (f *feed) pollHolders(last *relayPage) hot.Page {
 func (p *poll) take(a pollAnswer) {
 	p.out--
 	if p.add(a.from.ID, a.page, a.ballot); errors.Is(a.err, transport.ErrBusy) {
-		p.busy = append(p.busy, a.from)
+		p.busy, p.metBusy = append(p.busy, a.from), true
 	}
 }
 

@@ -62,7 +62,7 @@ func (r *Relay) searchAndVote(t *topic, held []*posting.Record) *relayPage {
 			CastMS: report.Cast.UnixMilli(), AgeMS: uint32(hot.Age(report.AsOf).Milliseconds()),
 		}
 		query := vote.Query{Network: r.Verifier.Network, Home: t.home, Filter: t.filter}
-		report.Ballot = query.Cast(r.Key, v, hot.RefsTo(report.Matches))
+		report.Ballot = query.Cast(r.Key, v, report.Matches)
 	}
 	return t.pageOf(report.Page)
 }

@@ -1,0 +1,78 @@
+package hostile
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
+	"github.com/murmur-search/murmur/internal/hot/vote"
+	"github.com/murmur-search/murmur/internal/net/transport"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// expectOfCrowd has a crowd search for the word. No whole answer may be wrong, and most must be whole.
+func (w *world) expectOfCrowd(crowd []*device, want []string) {
+	var all, wrong, flagged atomic.Int64
+	throng(crowd, 6*time.Second, func(by *device) {
+		found, partial := w.pages(by, word, 1)
+		if all.Add(1); partial {
+			flagged.Add(1)
+		} else if !slices.Equal(found, want) {
+			wrong.Add(1)
+		}
+	})
+	if w.Logf("%d of %d answers are flagged", flagged.Load(), all.Load()); wrong.Load() > 0 || 2*flagged.Load() > all.Load() {
+		w.Errorf("%d whole answers are wrong", wrong.Load())
+	}
+}
+
+// The liars beyond the holders serve as relays.
+func TestFourHoldersAndARelayHideNoHotQuerysPosts(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		members, crowd := w.from(wordShard().Position()), w.addCrowd(crowdSize)
+		liars := members[overlay.RoutePeers-4:][:vote.Most]
+		w.corrupt(liars, voteForNothing(liars, new(atomic.Int64)))
+		w.start()
+		saved := w.publish(3)
+		time.Sleep(due)
+		w.expectOfCrowd(crowd, saved)
+	})
+}
+
+func TestFourHoldersAndARelayShowNoDeletedPostOnAHotPage(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		members, crowd := w.from(wordShard().Position()), w.addCrowd(crowdSize)
+		liars := members[overlay.RoutePeers-4:][:vote.Most]
+		deleted := must(w.writersKey().Post(time.Now().Add(-time.Hour), word))
+		w.plantIn(wordShard(), must(w.writersKey().Tombstone(deleted.ID)))
+		w.corrupt(liars, voteAsOne(liars, []*posting.Record{deleted}, new(atomic.Int64)))
+		w.start()
+		w.expectOfCrowd(crowd, nil)
+	})
+}
+
+// Four votes are all that there can be, and their readers trouble no holder that is awake.
+func TestAHotPageIsWholeWhileThreeHoldersAreSilent(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		members, crowd := w.from(wordShard().Position()), w.addCrowd(crowdSize)
+		var reads atomic.Int64
+		w.corrupt(members[:1], countReads(wordShard(), &reads))
+		w.corrupt(members[4:overlay.RoutePeers], shun(transport.ErrSilent, always, wire.ReadMethod.Code, wire.VoteMethod.Code))
+		w.start()
+		saved := w.publish(3)
+		time.Sleep(due)
+		throng(crowd, 3*time.Second, func(by *device) { w.pages(by, word, 1) })
+		reads.Store(0)
+		throng(crowd, 2*time.Second, func(by *device) {
+			if found, partial := w.pages(by, word, 1); partial || !slices.Equal(found, saved) {
+				w.Errorf("an answer has %d of 3 posts (partial: %t)", len(found), partial)
+			}
+		})
+		if reads.Load() > 10 {
+			w.Errorf("a voter was asked for %d of 166 pages", reads.Load())
+		}
+	})
+}
