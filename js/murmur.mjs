@@ -280,7 +280,7 @@ export class Gateway {
     const payload = canonical(spelled);
     const time = given ? new Date(given) : undefined;
     if (time && isNaN(Number(time))) throw invalid("the time is no date");
-    const { outcome, signed, record } = await this.#write(
+    const { outcome, record } = await this.#write(
       { post: { text, labels, payload, time } },
       kinds.post,
       (record) => {
@@ -291,7 +291,7 @@ export class Gateway {
         );
       },
     );
-    return { state: outcome.state, id: await postID(signed, record) };
+    return { state: outcome.state, id: await postID(record) };
   };
 
   /**
@@ -388,7 +388,7 @@ export class Gateway {
     /** @type {(message: Uint8Array<ArrayBuffer>) => Promise<string>} */
     const sign = async (message) => base64Of(new Uint8Array(await crypto.subtle.sign("Ed25519", secret, message)));
     const signatures = await Promise.all((permit ? [signed, permit] : [signed]).map(sign));
-    return { outcome: await this.#send("/v1/writes", { ...prepared, signatures }), signed, record };
+    return { outcome: await this.#send("/v1/writes", { ...prepared, signatures }), record };
   }
 
   /**
@@ -426,7 +426,7 @@ export class Gateway {
       const bytes = bytesOf(signed);
       const record = this.#read(bytes, kind);
       const kept = { payload: record.payload, signed, signature };
-      if (await isSignedByItsAuthor(bytes, bytesOf(signature))) return [{ bytes, record, kept }];
+      if (await isSignedByItsAuthor(bytes, bytesOf(signature))) return [{ record, kept }];
       if (isDisputed(bytesOf(signature))) return [];
       throw forged("gave a result that its author has not signed");
     });
@@ -439,8 +439,8 @@ export class Gateway {
    */
   async #posts(results) {
     return Promise.all(
-      (await this.#verified(results, kinds.post)).map(async ({ bytes, record, kept }) => ({
-        id: await postID(bytes, record),
+      (await this.#verified(results, kinds.post)).map(async ({ record, kept }) => ({
+        id: await postID(record),
         author: record.author,
         ...readPost(record),
         labels: record.labels,

@@ -1,8 +1,10 @@
 // Runs against the gateway in $MURMUR_GATEWAY, which cmd/murmur's tests start.
 // A lying one is that with its replies changed.
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { afterEach, test } from "node:test";
 import { connect, newKeys } from "./murmur.mjs";
+import { postID, readPost, readRecord } from "./records.mjs";
 
 const url = String(process.env.MURMUR_GATEWAY);
 const realFetch = fetch;
@@ -305,5 +307,14 @@ test("no call waits for ever on a silent link", async (t) => {
       t.mock.timers.tick(60_000);
       assert.equal(await Promise.race([outcome, settle()]), "unreachable");
     }
+  }
+});
+
+test("a post with any choice of fields has the id that a peer gives it", async () => {
+  const samples = readFileSync(new URL("../internal/data/posting/testdata/posts4.txt", import.meta.url), "utf8");
+  for (const line of samples.trim().split("\n")) {
+    const [id, signed] = line.split(" ");
+    const record = readRecord(Buffer.from(signed, "hex"));
+    assert.deepEqual([await postID(record), readPost(record).text], [id, "storm"]);
   }
 });

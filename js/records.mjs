@@ -10,6 +10,8 @@ export const kinds = { post: 1, tombstone: 2, profile: 3, permit: 5 };
  * @property {string} payload in base64
  * @property {string[]} labels
  * @property {Uint8Array} body
+ * @property {Uint8Array} [hashed] a post in the earliest format that can hold it, from which its id derives
+ * @property {number} [epoch] a post's
  */
 
 /** @type {(bytes: Uint8Array) => string} */
@@ -54,6 +56,7 @@ class Fields {
 
 const prefix = "murmur";
 const networkBytes = 16;
+const authorAt = prefix.length + networkBytes + 1;
 
 /** @type {(signed: Uint8Array) => Record} */
 export function readRecord(signed) {
@@ -62,14 +65,44 @@ export function readRecord(signed) {
   const network = hexOf(fields.take(networkBytes));
   const header = fields.number(1);
   const [format, kind] = [header >> 4, header & 15];
-  if (!isOurs || format < 1 || format > (kind === kinds.post ? 3 : 2)) throw new RangeError("no known kind of record");
+  if (!isOurs || format < 1 || format > (kind === kinds.post ? 4 : 2)) throw new RangeError("no known kind of record");
   const record = { network, kind, author: hexOf(fields.take(32)), payload: "", labels: /** @type {string[]} */ ([]) };
+  if (kind === kinds.post) {
+    return { ...record, ...readPostFields(fields, format, signed.subarray(authorAt, authorAt + 32)) };
+  }
   if (format >= 2 && kind !== kinds.permit) {
     fields.take(8); // the proof of work
     record.payload = base64Of(fields.sized());
   }
-  if (format === 3) record.labels = textOf(fields.sized()).split(" ");
   return { ...record, body: fields.rest };
+}
+
+/** The flags by which a post of format 4 names its fields. */
+const has = { epoch: 1, nonce: 2, payload: 4, labels: 8, unknown: 16 };
+
+/** The fields of formats 1 to 3. */
+const flagsOfFormat = [0, 0, has.nonce | has.payload, has.nonce | has.payload | has.labels];
+
+/** @type {(fields: Fields, format: number, author: Uint8Array) => Omit<Record, "network" | "kind" | "author">} */
+function readPostFields(fields, format, author) {
+  const flags = format === 4 ? fields.take(2)[1] : flagsOfFormat[format]; // after the version of the text rules
+  if (flags >= has.unknown) throw new RangeError("a post with an unknown field");
+  const epoch = flags & has.epoch ? fields.number(2) : 0;
+  const nonce = flags & has.nonce ? fields.take(8) : new Uint8Array(8);
+  const payload = flags & has.payload ? fields.sized() : new Uint8Array();
+  const labels = flags & has.labels ? fields.sized() : new Uint8Array();
+
+  /** @type {(field: Uint8Array) => number[]} */
+  const sized = (field) => [field.length >> 8, field.length & 255, ...field];
+  const earliest = flags & has.labels ? 3 : flags & (has.nonce | has.payload) ? 2 : 1;
+  const extras = [...(earliest >= 2 ? [...nonce, ...sized(payload)] : []), ...(earliest === 3 ? sized(labels) : [])];
+  return {
+    epoch,
+    payload: base64Of(payload),
+    labels: labels.length > 0 ? textOf(labels).split(" ") : [],
+    body: fields.rest,
+    hashed: Uint8Array.of((earliest << 4) | kinds.post, ...author, ...extras, ...fields.rest),
+  };
 }
 
 /** @type {(record: Record) => {time: string, text: string}} */
@@ -92,18 +125,22 @@ export function readProfile({ body }) {
   };
 }
 
-/** @type {(signed: Uint8Array, record: Record) => Promise<string>} */
-export async function postID(signed, { body }) {
+/** @type {(post: Record) => Promise<string>} */
+export async function postID({ body, hashed = new Uint8Array(), epoch }) {
   /** @type {(bytes: Uint8Array) => Promise<Uint8Array>} */
-  const hash = async (bytes) => new Uint8Array(await crypto.subtle.digest("SHA-256", bytes.slice()), 0, 12);
-  const content = signed.subarray(prefix.length + networkBytes);
-  const author = content.subarray(1, 33);
-  return idOf(Uint8Array.of(...body.subarray(0, 8), ...(await hash(author)), ...(await hash(content))));
+  const hash = async (bytes) => new Uint8Array(await crypto.subtle.digest("SHA-256", bytes.slice()), 0, 16);
+  let sum = await hash(hashed);
+  if (epoch) {
+    sum = await hash(Uint8Array.of(...sum, epoch >> 8, epoch & 255));
+    const view = new DataView(sum.buffer);
+    view.setUint32(8, view.getUint32(0) ^ epoch);
+  }
+  const author = await hash(hashed.subarray(1, 33));
+  return idOf(Uint8Array.of(...body.subarray(0, 8), ...author.subarray(0, 12), ...sum.subarray(0, 12)));
 }
 
 /** @type {(signed: Uint8Array<ArrayBuffer>, signature: Uint8Array<ArrayBuffer>) => Promise<boolean>} */
 export async function isSignedByItsAuthor(signed, signature) {
-  const authorAt = prefix.length + networkBytes + 1;
   const author = await crypto.subtle.importKey("raw", signed.slice(authorAt, authorAt + 32), "Ed25519", false, [
     "verify",
   ]);

@@ -17,16 +17,19 @@ async function search(dir, query) {
 
 // The layout is under "Records" in docs/design/protocol.md.
 function contentOf(signed) {
-  const kindAt = 22, headerBytes = 55, nonceBytes = 8, timeAndSaltBytes = 16;
+  const kindAt = 22, headerBytes = 55, timeAndSaltBytes = 16;
+  const has = { epoch: 1, nonce: 2, payload: 4, labels: 8 };
   const format = signed[kindAt] >> 4;
-  let end = format === 1 ? headerBytes : headerBytes + nonceBytes;
+  const earlier = { 1: 0, 2: has.nonce | has.payload, 3: has.nonce | has.payload | has.labels };
+  const flags = earlier[format] ?? signed[headerBytes + 1];
+  let end = headerBytes + (format === 4 ? 2 : 0) + (flags & has.epoch ? 2 : 0) + (flags & has.nonce ? 8 : 0);
   const nextField = () => {
     const start = end + 2;
     end = start + signed.readUInt16BE(end);
     return signed.subarray(start, end);
   };
-  const payload = format >= 2 ? nextField() : Buffer.alloc(0);
-  const labels = format >= 3 ? nextField().toString() : "";
+  const payload = flags & has.payload ? nextField() : Buffer.alloc(0);
+  const labels = flags & has.labels ? nextField().toString() : "";
   return { payload, labels, text: signed.subarray(end + timeAndSaltBytes) };
 }
 

@@ -30,7 +30,7 @@ func signedBy(author Signer, blank *Record) *Record {
 
 func formatTwoSamples() []*Record {
 	delegate := bobForAlice().WithPayload([]byte("reply to 7"))
-	post := signedBy(alice, must(delegate.Post(noon, "A #storm over Zürich")))
+	post := signedBy(alice, must(delegate.AsBeforeFormatFour().Post(noon, "A #storm over Zürich")))
 	return []*Record{
 		post,
 		signedBy(alice, must(delegate.Tombstone(post.ID))),

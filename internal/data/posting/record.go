@@ -22,6 +22,8 @@
 // Format 3 is a post with labels, whose text may be empty. Between format 2's fields and the body it has:
 //
 //	length (2) | the labels, with a space between them
+//
+// Each kind that has a format 4 gives that in its own file.
 package posting
 
 import (
@@ -85,6 +87,8 @@ type Record struct {
 	Payload []byte
 	// Labels are a post's, as its author wrote them. They are signed and indexed.
 	Labels []string
+	// TextRules is the version of the rules for terms under which a post was signed. It is no part of the Sum.
+	TextRules uint8
 	// Nonce is zero if the author's key has the work itself.
 	Nonce uint64
 	// permit is set in a claim that a delegate signed: the delegate's key, then the author's signature.
@@ -108,7 +112,7 @@ func Parse(raw []byte) (*Record, error) {
 	raw = bytes.Clone(raw)
 	r := &Record{Kind: KindOf(raw), Author: AuthorOf(raw), Sum: SumOf(raw), Raw: raw}
 	body, format, ok := raw[headerSize:], raw[signatureSize]&formatBits, true
-	if format != formatOne {
+	if format != formatOne && r.Kind != Post {
 		body, ok = r.parseExtra(body, format)
 	}
 	if !ok {
@@ -123,7 +127,7 @@ func Parse(raw []byte) (*Record, error) {
 func (r *Record) parseBody(format byte, body []byte) error {
 	switch {
 	case r.Kind == Post:
-		return r.parsePost(format, body)
+		return r.parsePost()
 	case r.Kind == Profile:
 		return r.parseProfile(format, body)
 	case format > formatTwo:
@@ -172,9 +176,17 @@ func KindOf(raw []byte) Kind {
 // AuthorOf reads the author of a well-formed record without parsing it.
 func AuthorOf(raw []byte) Key { return Key(raw[signatureSize+1 : headerSize]) }
 
-// SumOf hashes a well-formed record without parsing it.
+// SumOf hashes a well-formed record without checking it.
 func SumOf(raw []byte) Sum {
-	sum := sha256.Sum256(raw[signatureSize:])
+	if Kind(raw[signatureSize]) == Post&^formatBits|formatFour {
+		fields, _ := readPost(raw)
+		return fields.sum(AuthorOf(raw))
+	}
+	return hashOf(raw[signatureSize:])
+}
+
+func hashOf(b []byte) Sum {
+	sum := sha256.Sum256(b)
 	return Sum(sum[:len(Sum{})])
 }
 

@@ -37,7 +37,7 @@ func must[T any](v T, err error) T {
 
 // samples returns one record of each kind.
 func samples() []*Record {
-	post := must(alice.Post(noon, "A #storm over Zürich"))
+	post := must(alice.AsBeforeFormatFour().Post(noon, "A #storm over Zürich"))
 	return []*Record{
 		post,
 		must(alice.Tombstone(post.ID)),
@@ -84,7 +84,7 @@ func TestTheSameDraftIsTheSamePost(t *testing.T) {
 	if other := must(alice.Post(noon, "calm")); other.ID == post.ID {
 		t.Error("two posts of one moment share an ID")
 	}
-	salt := func(r *Record) []byte { return r.Raw[headerSize+8:][:8] }
+	salt := func(r *Record) []byte { return r.Raw[headerSize+2+8:][:8] }
 	if bytes.Equal(salt(must(bob.Post(noon, "storm"))), salt(post)) {
 		t.Error("anyone can compute the salt")
 	}
@@ -109,7 +109,7 @@ func TestFieldsMayReachTheirLimitsAndNoFurther(t *testing.T) {
 }
 
 func TestWellSignedNonsenseIsMalformed(t *testing.T) {
-	post := must(alice.Post(noon, "storm"))
+	post := must(alice.AsBeforeFormatFour().Post(noon, "storm"))
 	stamp := string(post.Raw[headerSize:][:16])
 	for name, c := range map[string]struct {
 		kind Kind
@@ -200,7 +200,7 @@ func TestClaimsOnOneSlotLieTogether(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	genuine := append(samples(), formatTwoSamples()...)
+	genuine := slices.Concat(samples(), formatTwoSamples(), formatFourPosts())
 	for _, r := range genuine {
 		f.Add(r.Raw)
 	}

@@ -19,6 +19,9 @@ type Signer struct {
 	payload      []byte
 	labels       []string
 	usernameOnly bool
+
+	epoch            uint16
+	beforeFormatFour bool
 }
 
 // Key is the author's public key.
@@ -61,23 +64,29 @@ func (s Signer) claim(body []byte) (*Record, error) {
 	return s.sign(Claim, permit, body)
 }
 
+var errPayloadSize = fmt.Errorf("%w: a payload holds at most %d bytes", ErrMalformed, MaxPayload)
+
 func (s Signer) sign(kind Kind, extra, body []byte) (*Record, error) {
 	if len(extra) > MaxPayload {
-		return nil, fmt.Errorf("%w: a payload holds at most %d bytes", ErrMalformed, MaxPayload)
-	}
-	var nonce uint64
-	if s.For != nil {
-		nonce = s.For.Nonce
+		return nil, errPayloadSize
 	}
 	raw := header(kind, s.Key())
-	switch {
-	case kind == Post && len(s.labels) > 0:
-		raw = withLabels(withExtra(raw, nonce, extra), s.labels)
-	case nonce != 0 || len(extra) > 0 || kind == Profile && !s.usernameOnly:
-		raw = withExtra(raw, nonce, extra)
+	if s.nonce() != 0 || len(extra) > 0 || kind == Profile && !s.usernameOnly {
+		raw = withExtra(raw, s.nonce(), extra)
 	}
-	raw = append(raw, body...)
-	if s.For == nil || kind == Claim {
+	return s.finish(append(raw, body...))
+}
+
+func (s Signer) nonce() uint64 {
+	if s.For != nil {
+		return s.For.Nonce
+	}
+	return 0
+}
+
+// finish fills in the signature, unless that is the author's to make.
+func (s Signer) finish(raw []byte) (*Record, error) {
+	if s.For == nil || KindOf(raw) == Claim {
 		copy(raw, network.Sign(s.Secret, signedBytes(s.Network, raw)))
 	}
 	return Parse(raw)
@@ -91,5 +100,5 @@ func header(kind Kind, author Key) []byte {
 // withExtra turns a header into that of format 2.
 func withExtra(header []byte, nonce uint64, extra []byte) []byte {
 	header[signatureSize] = header[signatureSize]&^formatBits | formatTwo
-	return append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(header, nonce), uint16(len(extra))), extra...)
+	return appendField(binary.BigEndian.AppendUint64(header, nonce), extra)
 }

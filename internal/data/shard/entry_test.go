@@ -35,7 +35,7 @@ func must[T any](v T, err error) T {
 
 // samples returns an entry of each form.
 func samples() []Entry {
-	post := must(alice.Post(noon, "A #storm over Zürich"))
+	post := must(alice.AsBeforeFormatFour().Post(noon, "A #storm over Zürich"))
 	order, claim := post.ID.Order(), must(alice.Claim(posting.Slot{Period: 29455920, Number: 3}, post.Sum))
 	past, lanes := Handover{Range: RangeAt(order, 24)}, Handover{Range: RangeAt(order, LaneDepth), LaneBits: 4}
 	return []Entry{

@@ -91,7 +91,7 @@ func (set items) Ascend(from, to reconcile.Key, f func(reconcile.Item) bool) err
 }
 
 func exchanges() []exchange {
-	post, home := must(author.Post(epoch, "A storm")), shard.Word("storm").Shard
+	post, home := must(author.AsBeforeFormatFour().Post(epoch, "A storm")), shard.Word("storm").Shard
 	tombstone, slot := must(author.Tombstone(post.ID)), posting.Slot{Period: wire.PeriodAt(epoch, rules.Period), Number: 3}
 	admission, ref := admissionOf(post, slot), wire.RefOf(post.ID, post.Sum)
 	lanes := shard.Handover{Range: shard.RangeAt(post.ID.Order(), shard.LaneDepth), LaneBits: 2}
