@@ -2,20 +2,18 @@ package posting
 
 import (
 	"bytes"
-	"encoding/binary"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/data/text"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 )
 
 func TestTheSignedFormOfLabels(t *testing.T) {
 	at := time.UnixMicro(0x0102030405)
-	post := must(alice.WithPayload([]byte("app")).WithLabels([]string{"lang:pt-BR", "has:image"}).Post(at, ""))
+	signer := alice.AsBeforeFormatFour().WithPayload([]byte("app")).WithLabels([]string{"lang:pt-BR", "has:image"})
+	post := must(signer.Post(at, ""))
 	want := "\x31" + string(post.Author[:]) + "\x00\x00\x00\x00\x00\x00\x00\x00" +
 		"\x00\x03app" + "\x00\x14lang:pt-BR has:image" + "\x00\x00\x00\x01\x02\x03\x04\x05"
 	if got := string(post.Raw[signatureSize : len(post.Raw)-8]); got != want {
@@ -38,31 +36,6 @@ func TestTheSignedFormOfLabels(t *testing.T) {
 			t.Errorf("a record with %s is accepted", name)
 		}
 	}
-}
-
-// textAsReadBeforeLabels finds a post's text as the Node.js example of the earlier releases did.
-func textAsReadBeforeLabels(signed []byte) string {
-	const kindAt, headerBytes, nonceBytes, timeAndSaltBytes, postWithExtra = 22, 55, 8, 16, 0x21
-	end := headerBytes
-	if signed[kindAt] == postWithExtra {
-		end += nonceBytes + 2 + int(binary.BigEndian.Uint16(signed[end+nonceBytes:]))
-	}
-	return string(signed[end+timeAndSaltBytes:])
-}
-
-func TestKnownBugAnEarlierReleasesClientCallsALabelledPostForged(t *testing.T) {
-	read := func(signer Signer) string {
-		return textAsReadBeforeLabels(must(signer.Post(time.Now(), "hello")).Signed(signer.Network))
-	}
-	if plain, loaded := read(alice), read(alice.WithPayload([]byte("app"))); plain != "hello" || loaded != "hello" {
-		t.Fatalf("without labels it reads %q and %q", plain, loaded)
-	}
-	knownbug.Always(t, func() error {
-		if got := read(alice.WithLabels([]string{"lang:en"})); got != "hello" {
-			return fmt.Errorf("it reads %q", got)
-		}
-		return nil
-	})
 }
 
 func TestTheLargestLabelledPostFits(t *testing.T) {
