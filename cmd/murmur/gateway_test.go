@@ -56,7 +56,7 @@ func TestAGatewayServesOnlyReadsAndSignedWrites(t *testing.T) {
 	host, gateway := newGateway(t)
 	description, err := openapi3.NewLoader().LoadFromFile("../../docs/build/openapi.yaml")
 	check(t, err)
-	documented := readFile(t, "../../docs", "gateway.md")
+	documented := readFile(t, "../../docs/build", "gateway.md")
 	for path, item := range description.Paths.Map() {
 		for method := range item.Operations() {
 			request, err := http.NewRequestWithContext(t.Context(), method, "http://"+gateway.Address()+path, nil)

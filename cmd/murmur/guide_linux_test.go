@@ -54,7 +54,7 @@ func (r *reader) send(file string, to *reader) {
 
 // guideSteps returns the commands of each step under "A closed community".
 func guideSteps(t *testing.T) (steps []string) {
-	_, guide, _ := strings.Cut(readFile(t, "../../docs", "operating.md"), "## A closed community")
+	_, guide, _ := strings.Cut(readFile(t, "../../docs/operate", "operating.md"), "## A closed community")
 	guide, _, _ = strings.Cut(guide, "\n##")
 	for _, block := range regexp.MustCompile("(?s)```sh\n#.*?\n(.*?)```").FindAllStringSubmatch(guide, -1) {
 		steps = append(steps, block[1])
