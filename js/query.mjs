@@ -1,20 +1,7 @@
 // Reads a query's phrases, operators and groups, as internal/data/text does in operators.go and groups.go.
+import { fold, isGershayim } from "./words.mjs";
 
 /** @typedef {{typed: string, minus?: boolean, bracket?: boolean}} Piece */
-
-/**
- * Returns what a character counts as in a query's syntax.
- * @param {string} char
- */
-export const signOf = (char) =>
-  char
-    .replace(/\p{Cf}/u, "")
-    .replace(/[\s\p{Cc}—。፡、，،]/u, " ")
-    .replace("´", "'")
-    .normalize("NFKC")
-    .replace(/[“”„‟«»״]/, '"')
-    .replace(/[‐‒–−־]/, "-")
-    .replace(/^(?: \p{M}+|[—。、])$/u, " ");
 
 const bracketedWord = /^\([\p{L}\p{N}]+\)(?!(?:OR|AND|NOT)(?![\p{L}\p{N}]))[\p{L}\p{N}]/u;
 const syntaxAfterComma =
@@ -26,14 +13,14 @@ function piecesOf(query) {
   const next = () => (rest ? String.fromCodePoint(Number(rest.codePointAt(0))) : "");
   /** @param {string} sign */
   function take(sign) {
-    const isNext = rest !== "" && signOf(next()).replace(/\p{M}/gu, "") === sign;
+    const isNext = rest !== "" && fold(next()) === sign;
     if (isNext) rest = rest.slice(next().length);
     return isNext;
   }
   /** @param {(sign: string, before: string) => boolean} ends */
   function until(ends) {
     let before = "";
-    while (rest && !ends(signOf(next()), before)) [before, rest] = [before + next(), rest.slice(next().length)];
+    while (rest && !ends(fold(next()), before)) [before, rest] = [before + next(), rest.slice(next().length)];
     return before;
   }
   function word() {
@@ -53,7 +40,7 @@ function piecesOf(query) {
     depth += change;
     if (change) return { typed: change > 0 ? "(" : ")", minus, bracket: true };
     if (!take('"')) return { typed: word(), minus };
-    const phrase = until((sign) => sign === '"');
+    const phrase = until((sign, before) => sign === '"' && !isGershayim(before, rest.slice(next().length)));
     take('"');
     return { typed: `"${phrase}"`, minus };
   }
@@ -86,7 +73,7 @@ export function parseQuery(query, testOf) {
   const isOperand = (piece) => piece && !(piece.bracket && piece.typed === ")");
   /** @param {string} name */
   const operator = (name) => rest[0]?.typed === name && !rest[0].minus && isOperand(rest[1]) && rest.shift();
-  const isAuthorNext = () => !rest[0].minus && /^from:/i.test([...rest[0].typed].map(signOf).join(""));
+  const isAuthorNext = () => !rest[0].minus && fold(rest[0].typed).startsWith("from:");
 
   /** @returns {Test} */
   function one() {

@@ -1,23 +1,32 @@
-// Folds a text and cuts it into words, as internal/data/text does in fold.go and scan.go.
-// A peer's tables are frozen at Unicode 15.0, so later characters may be read otherwise here.
+// Folds a text and cuts it into words, as internal/data/text does in fold.go, scan.go and hashtags.go.
+import { classRanges } from "./classes.mjs";
 
-/** @type {(names: string) => string} */
-const scripts = (names) => names.replace(/(\w+) ?/g, "\\p{Script=$1}");
+/** The classes of characters, which are frozen at Unicode 15.0 whatever the runtime has. */
+const [, space, invisible, letter, digit, unspaced, mark, accent, symbol] = Array(9).keys();
+export { letter, symbol, unspaced };
+const [classBits, classMask, unassignedBit] = [8, 0x7f, 0x80];
 
-const unspacedScripts = scripts(
-  "Han Hiragana Katakana Bopomofo Yi Hangul Thai Lao Khmer Myanmar " +
-    "Tai_Le New_Tai_Lue Tai_Tham Tai_Viet Javanese Balinese",
-);
-const unspaced = `(?:(?=[${unspacedScripts}ー〆])[\\p{L}\\p{Nl}\\p{No}])`;
-const keycap = "[0-9#*]\\u20e3";
-const spaced = `(?:(?!${unspaced}|${keycap})[\\p{L}\\p{N}])`;
-const symbol = "(?:(?![\\ufffc\\ufffd°])[\\p{So}\\p{Co}\\p{Emoji_Modifier}〰〽‼⁉]|(?=\\p{Sm})[\\u2190-\\u2bff])";
+/** @type {(char: string) => number} */
+const codeOf = (char) => Number(char.codePointAt(0));
 
-const isSymbol = new RegExp(symbol, "u");
-const isUnspaced = new RegExp(unspaced, "u");
-const isAccent = new RegExp(`(?![\\u3099\\u309a])[${scripts("Inherited Cyrillic Hebrew Arabic Syriac")}]`, "u");
-const isInvisible = /[\p{Cf}\p{Default_Ignorable_Code_Point}ـ]/u;
-const emojiTag = /[\u{e0020}-\u{e007f}]/u;
+/** @type {Map<string, number>} */
+const ranges = new Map();
+
+/** @type {(char: string) => number} */
+function rangeOf(char) {
+  const code = codeOf(char);
+  if (!ranges.has(char)) ranges.set(char, Number(classRanges.findLast((range) => range >> classBits <= code)));
+  return Number(ranges.get(char));
+}
+
+/** The end of a text reads as a space. @type {(char?: string) => number} */
+export const classOf = (char = " ") => rangeOf(char) & classMask;
+
+/** @type {(char: string) => boolean} */
+export const isKnown = (char) => (rangeOf(char) & unassignedBit) === 0;
+
+/** Returns a character's compatibility decomposition, unless that would harm it. @type {(char: string) => string} */
+export const decomposed = (char) => (!isKnown(char) || /[™℠№´‼⁉，ㄱ-ㆎ]/.test(char) ? char : char.normalize("NFKD"));
 
 /** The characters before each = are searched as those after it, though Unicode gives them no decomposition. */
 const respellings =
@@ -27,19 +36,15 @@ const respelled = new Map(
   respellings.split("|").flatMap((rule) => [...rule.split("=")[0]].map((char) => [char, rule.split("=")[1]])),
 );
 
-/** @type {(char: string) => string} */
-export function respell(char) {
-  if (!/\p{Nd}/u.test(char)) return respelled.get(char) ?? char;
-  let below = 0; // every script has its digits in a row
-  while (/\p{Nd}/u.test(String.fromCodePoint(Number(char.codePointAt(0)) - below - 1))) below++;
-  return String(below % 10);
-}
+const [keycap, zeroWidthSpace, joiner] = ["\u20e3", "\u200b", "\u200d"];
+const emojiTag = /[\u{e0020}-\u{e007f}]/u;
+const maxMarks = 8;
 
-/** @type {(mark: string, base: string, marks: number) => boolean} */
-function matters(mark, base, marks) {
-  if (mark === "\u20e3") return marks === 0 && /[0-9#*]/.test(base);
-  if (isAccent.test(mark)) return ["и\u0306", "у\u0306", "і\u0308"].includes(base + mark);
-  return /[\p{L}\p{Nl}\p{No}\p{Cn}]/u.test(base);
+/** @type {(char: string, base: string, marks: number) => boolean} */
+function matters(char, base, marks) {
+  if (char === keycap) return marks === 0 && /[0-9#*]/.test(base);
+  if (classOf(char) === accent) return ["и\u0306", "у\u0306", "і\u0308"].includes(base + char);
+  return [letter, unspaced].includes(classOf(base));
 }
 
 /**
@@ -47,181 +52,154 @@ function matters(mark, base, marks) {
  * @param {string} text
  */
 export function fold(text) {
-  const maxMarks = 8;
-  let [folded, base, marks, pending] = ["", " ", 0, ""];
+  let [composed, open, base, marks, pending] = ["", "", " ", 0, ""];
   /** @param {string} char */
   function addBase(char) {
-    if (pending === "\u200d" && isSymbol.test(base) && isSymbol.test(char)) folded += pending;
-    if (pending === "\u200b" && !(isUnspaced.test(base) && isUnspaced.test(char))) folded += " ";
-    [folded, base, marks, pending] = [folded + char, char, 0, ""];
+    /** @param {number} wanted */
+    const bothAre = (wanted) => classOf(base) === wanted && classOf(char) === wanted;
+    if (pending === joiner && bothAre(symbol)) open += joiner;
+    if (pending === zeroWidthSpace && !bothAre(unspaced)) open += " ";
+    // A newer runtime may have rules for an unknown character, so the normaliser must not see it.
+    [composed, open] = isKnown(char) ? [composed, open + char] : [composed + open.normalize("NFC") + char, ""];
+    [base, marks, pending] = [char, 0, ""];
   }
-  for (const char of text.replace(/[^™℠№´‼⁉，ㄱ-ㆎ]/gu, (char) => char.normalize("NFKD"))) {
-    if (char === "\u200b" || char === "\u200d") pending = pending === "\u200b" ? pending : char;
-    else if (emojiTag.test(char) && base === "🏴" && !pending) folded += char;
-    else if (isInvisible.test(char) || (/\p{Emoji_Modifier}/u.test(char) && isSymbol.test(base))) continue;
-    else if (/[\p{White_Space}\p{Cc}]/u.test(char)) addBase(" ");
-    else if (!/\p{M}/u.test(char)) [...respell(char.toLowerCase())].forEach(addBase);
-    else if (marks < maxMarks && matters(char, base, marks)) [folded, marks] = [folded + char, marks + 1];
+  for (const char of [...text].map(decomposed).join("")) {
+    const kind = classOf(char);
+    if (!isKnown(char)) addBase(char);
+    else if (char === zeroWidthSpace || char === joiner) pending = pending === zeroWidthSpace ? pending : char;
+    else if (emojiTag.test(char) && base === "🏴" && !pending) open += char;
+    else if (kind === invisible || (/[\u{1f3fb}-\u{1f3ff}]/u.test(char) && classOf(base) === symbol)) continue;
+    else if (kind === space) addBase(" ");
+    else if (kind === digit) addBase(String((codeOf(char) - (rangeOf(char) >> classBits)) % 10));
+    else if (kind !== mark && kind !== accent) [...lowerCase(char)].forEach(addBase);
+    else if (marks < maxMarks && matters(char, base, marks)) [open, marks] = [open + char, marks + 1];
   }
-  return folded.normalize("NFC");
+  return composed + open.normalize("NFC");
 }
 
-const word = `${spaced}(?:${spaced}|\\p{M}|_+(?=${spaced})|(?<=\\d)[.,](?=\\d)${spaced}|(?<=n)'(?=t(?!${spaced})))*`;
-const syllable = `${unspaced}(?:\\p{M}|(?<=[เ-ไເ-ໄ\\u17d2\\u1039])${unspaced}|(?<!ะ)ะ|(?<!า)า|(?<!ະ)ະ|(?<!າ)າ)*`;
-const emoji = `(?:\\p{Regional_Indicator}{2}|${symbol})(?:\\u200d.|${emojiTag.source})*`;
-const token = new RegExp(`(.*?)(${keycap}|${word}|${syllable}|${emoji})`, "guy");
-const startsWord = new RegExp(`^${spaced}`, "u");
-const nameJoint = `(?<!@)[.-](?=${spaced})`;
-const startingTag = new RegExp(
-  `^(?:#(?:${word}|${syllable}|_)+|@${word}(?:${word}|_|${nameJoint})*|@(?:${word}|${syllable}|_|${nameJoint})+)`,
-  "u",
-);
+/** @type {(char: string) => string} */
+function lowerCase(char) {
+  const lower = isKnown(char.toLowerCase()) ? char.toLowerCase() : char;
+  return respelled.get(lower) ?? lower;
+}
 
 /**
- * A token is a word, a syllable of an unspaced script, or an emoji. It has the gap before it, the rest of the text
- * after it, and any hashtag or mention that it begins, with whether that names a server.
- * @typedef {{gap: string, text: string, rest: string, isWord: boolean, tag?: string, namesServer?: boolean}} Token
- * @typedef {{folded: string, tokens: Token[]}} Reading
+ * A token is a word, a syllable of an unspaced script, or an emoji. Its offsets count the code points of folded text.
+ * It has the gap before it, and any hashtag or mention that it begins.
+ * @typedef {{start: number, end: number, text: string, gap: string, kind: number, tag: string, tagEnd: number}} Token
+ * @typedef {{chars: string[], tokens: Token[]}} Reading
  */
 
-/** @type {(text: string) => Reading} */
-export function read(text) {
-  const folded = fold(text);
-  let [wordEnd, tagEnd, isDotted, isInLink] = [-1, -1, false, false];
-  const tokens = [...folded.matchAll(token)].map(({ 0: both, 1: gap, 2: text, index }) => {
-    /** @type {Token} */
-    const found = { gap, text, rest: folded.slice(index + both.length), isWord: startsWord.test(text) };
-    for (let i = index; i < index + gap.length; i++) {
-      const [sign, rest] = [folded[i], folded.slice(i)];
-      if (sign === " " || sign === ",") isDotted = isInLink = false;
-      isDotted ||= sign === "." && wordEnd === i && startsWord.test(rest.slice(1));
-      isInLink ||= sign === "/" && (isDotted || folded.endsWith(":/", i));
-      const mayBeTag = !isInLink && (wordEnd !== i || (sign === "#" && tagEnd === i));
-      const [tag = ""] = (mayBeTag && rest.match(startingTag)) || [];
-      if (!/^._*[^_]/u.test(tag)) continue;
-      const [server = ""] = rest.slice(tag.length).match(startingTag) ?? [];
-      [found.tag, found.namesServer, tagEnd] = [tag, /^@.*\./.test(server), i + tag.length];
+/** @type {(s: string[], i: number) => boolean} */
+const isKeycap = (s, i) => s[i] <= "9" && s[i + 1] === keycap;
+
+/** @type {(s: string[], i: number) => boolean} */
+const startsWord = (s, i) => classOf(s[i]) === letter || (classOf(s[i]) === digit && !isKeycap(s, i));
+
+/** @type {(s: string[], i: number) => number} */
+function wordEnd(s, i) {
+  for (;;) {
+    let next = i + 1;
+    if (s[i] === "_") while (s[next] === "_") next++;
+    const goesOn =
+      startsWord(s, i) ||
+      classOf(s[i]) === mark ||
+      ((s[i] === "_" || /^\d[.,]\d$/.test(s[i - 1] + s[i] + s[next])) && startsWord(s, next)) ||
+      (s[i - 1] + s[i] + s[next] === "n't" && !startsWord(s, next + 1));
+    if (!goesOn) return i;
+    i = next;
+  }
+}
+
+/** @type {(s: string[], start: number) => number} */
+function syllableEnd(s, start) {
+  for (let i = start + 1; ; i++) {
+    const isBound = /[เ-ไເ-ໄ\u17d2\u1039]/.test(s[i - 1]) || (/[ะาະາ]/.test(s[i]) && s[i] !== s[i - 1]);
+    if (classOf(s[i]) !== mark && !(classOf(s[i]) === unspaced && isBound)) return i;
+  }
+}
+
+/** @type {(s: string[], start: number) => number} */
+function emojiEnd(s, start) {
+  let i = start + (/^[\u{1f1e6}-\u{1f1ff}]{2}$/u.test(s[start] + s[start + 1]) ? 2 : 1);
+  while (s[i] === joiner || emojiTag.test(s[i])) i = Math.min(i + (s[i] === joiner ? 2 : 1), s.length);
+  return i;
+}
+
+/**
+ * Returns the end of the hashtag or mention whose sign is at an offset.
+ * @type {(s: string[], sign: number) => number}
+ */
+export function tagEnd(s, sign) {
+  const isMention = s[sign] === "@";
+  const isSpacedOnly = isMention && startsWord(s, sign + 1);
+  for (let i = sign + 1; ; ) {
+    const isJoint = isMention && (s[i] === "." || s[i] === "-") && i > sign + 1 && startsWord(s, i + 1);
+    if (startsWord(s, i)) i = wordEnd(s, i);
+    else if (classOf(s[i]) === unspaced && !isSpacedOnly) i = syllableEnd(s, i);
+    else if (s[i] === "_" || isJoint) i++;
+    else return i;
+  }
+}
+
+/** @type {(s: string[], sign: number, end: number) => boolean} */
+const hasName = (s, sign, end) => s.slice(sign + 1, end).some((char) => char !== "_");
+
+/** @type {(s: string[], i: number) => [kind: number, end: number] | undefined} */
+function tokenAt(s, i) {
+  if (isKeycap(s, i)) return [symbol, i + 2];
+  if (startsWord(s, i)) return [letter, wordEnd(s, i)];
+  if (classOf(s[i]) === unspaced) return [unspaced, syllableEnd(s, i)];
+  if (classOf(s[i]) === symbol) return [symbol, emojiEnd(s, i)];
+}
+
+/** @type {(folded: string) => Reading} */
+export function read(folded) {
+  const s = [...folded];
+  /** @type {Token[]} */
+  const tokens = [];
+  let [lastWordEnd, lastTagEnd, tag, isDotted, isInLink] = [-1, 0, "", false, false];
+  for (let i = 0; i < s.length; ) {
+    const [kind, end] = tokenAt(s, i) ?? [];
+    if (kind && end) {
+      const [text, gap] = [s.slice(i, end).join(""), s.slice(tokens.at(-1)?.end, i).join("")];
+      tokens.push({ start: i, end, text, gap, kind, tag, tagEnd: tag ? lastTagEnd : 0 });
+      [i, tag, lastWordEnd] = [end, "", kind === letter ? end : lastWordEnd];
+      continue;
     }
-    if (found.isWord) wordEnd = index + both.length;
-    return found;
-  });
-  return { folded, tokens };
+    if (s[i] === " " || s[i] === ",") isDotted = isInLink = false;
+    isDotted ||= s[i] === "." && lastWordEnd === i && startsWord(s, i + 1);
+    isInLink ||= s[i] === "/" && (isDotted || s[i - 2] + s[i - 1] === ":/");
+    const mayBeTag = /[#@]/.test(s[i]) && !isInLink && (lastWordEnd !== i || (s[i] === "#" && lastTagEnd === i));
+    if (mayBeTag && hasName(s, i, tagEnd(s, i))) {
+      lastTagEnd = tagEnd(s, i);
+      tag = s.slice(i, lastTagEnd).join("");
+    }
+    i++;
+  }
+  return { chars: s, tokens };
 }
 
-const commonEnding = /^(?:com|org|net|edu|gov|mil|int|info|biz|app|dev|xyz|social|online|site|blog|news|example)$/;
-const countryEnding = /^(?!js|ts|py|rb|rs|go|sh|md|cs|gz|db)[a-z]{2}$/;
-
 /**
- * Returns the run of tokens around one that dots and hyphens join, as internal/data/text does in hosts.go.
- * @param {Token[]} tokens
- * @param {number} at
+ * Tells whether no hashtag goes on past a token. Some signs stand inside words, and so inside hashtags.
+ * @type {(reading: Reading, j: number) => boolean}
  */
-function hostAround(tokens, at) {
+export function endsHashtag({ chars: s, tokens }, j) {
+  const first = tokens.findLast(({ tag }, i) => i <= j && tag);
+  if (!first?.tag.startsWith("#") || j + 1 === tokens.length) return true;
   /** @param {number} i */
-  const isJoined = (i) => tokens[i - 1]?.isWord && tokens[i]?.isWord && /^(?:\.|-+)$/.test(tokens[i].gap);
-  let [first, last, hasDot] = [at, at, false];
-  while (isJoined(first)) first--;
-  for (let i = first + 1; isJoined(i); i++) if (tokens[i].gap === ".") [last, hasDot] = [i, true];
-  const [{ gap, text }, ending] = [tokens[first], tokens[last].text];
-  const isDotted = hasDot && /^\D{2,}$/u.test(ending);
-  const isInLink = gap.endsWith("//") || text === "www" || (first > 0 && gap === "@");
-  const isCertain = isDotted && (isInLink || commonEnding.test(ending) || countryEnding.test(ending));
-  return { first, last, isDotted, isCertain };
-}
-
-/** @type {(wanted: Token[], i: number, got: Token[], j: number) => boolean} */
-function fitsHost(wanted, i, got, j) {
-  const [named, host] = [hostAround(wanted, i), hostAround(got, j)];
-  if (!named.isDotted) return true;
-  if (i === named.first) return !host.isCertain || j === host.first || got[j].gap === ".";
-  if (i === named.last) return !host.isCertain || j >= host.last;
-  const needsHyphen = named.isCertain && i < named.last && /^-+\p{ASCII}/u.test(wanted[i].gap[0] + wanted[i].text);
-  return !needsHyphen || /^-+$/.test(got[j].gap);
-}
-
-/** @type {(token: Token) => string | undefined} */
-const suffixOf = ({ rest }) => rest.match(/^(?:#|\++)/)?.[0];
-
-/**
- * Tells whether a token has the signs that are part of a name, as in #storm, $cat and c++.
- * @type {(wanted: Token, isFirst: boolean, got: Token) => boolean}
- */
-function hasSigns(wanted, isFirst, got) {
-  const { gap, text, isWord, tag, namesServer } = wanted;
-  const isSigned = isWord && !/^\d/.test(text) && /(?:[ (,]\$| \.)$/.test(isFirst ? ` ${gap}` : gap);
-  if (isSigned && got.gap.at(-1) !== gap.at(-1)) return false;
-  if (tag) return tag === got.tag && (tag[0] === "#" || Boolean(namesServer) || !got.namesServer);
-  return !isWord || !suffixOf(wanted) || suffixOf(wanted) === suffixOf(got);
-}
-
-/** @type {(wanted: Token[], i: number, got: string) => boolean} */
-function allowsGap(wanted, i, got) {
-  const { gap, text } = wanted[i];
-  if (gap === "") return got === "" || !isUnspaced.test(wanted[i - 1].text) || !isUnspaced.test(text);
-  return /[ ,]/.test(gap) || gap === "-" || gap === got;
-}
-
-/** A peer takes a currency sign that is newer than its tables for a letter of the number beside it. */
-const mayBeReadOtherwise = /[\p{Cn}\u20c1-\u20cf⁀]/u;
-
-/**
- * Tells whether a post surely has a word, a tag, a link or a phrase as it is spelled, which is how exclusions go.
- * @type {(post: Reading, wanted: Reading) => boolean}
- */
-export function surelyHas(post, { folded, tokens }) {
-  if (tokens.length === 0 || mayBeReadOtherwise.test(post.folded + folded)) return false;
-  /** @type {(i: number, j: number) => boolean} */
-  const fits = (i, j) =>
-    tokens[i].text === post.tokens[j]?.text &&
-    (i === 0 || allowsGap(tokens, i, post.tokens[j].gap)) &&
-    hasSigns(tokens[i], i === 0, post.tokens[j]) &&
-    fitsHost(tokens, i, post.tokens, j);
-  return post.tokens.some((_, at) => tokens.every((_, i) => fits(i, at + i)));
-}
-
-const arabic = "[\\u0620-\\u06d5]";
-const isArabic = new RegExp(`^${arabic}`, "u");
-const halfSpace = new RegExp(`(?<=${arabic})\\u200c`, "gu");
-const tie = new RegExp(`(?<=${arabic})(?=\\u200c${arabic}|[\\ufdf0-\\ufdfc])`, "gu");
-const mayStandForWords = /(?![™℠№´])[²-¾\u2070-\u218f\u2460-\u24b5\u3250-\u33ff\ufdf0-\ufdfc]/gu;
-const joinedWords = new RegExp(`${word}(?:['⁀]${word})*`, "gu");
-const finalTwins = new Map(["ةه", "هة", "ىي", "يى"].map(([from, to]) => [from, to]));
-
-/** @type {(joined: string) => string} */
-const withoutClitic = (joined) => joined.replace(/^(?:(?:وب|[وبكف])ال|و?لل)(?=..)/u, "ال").replace(/^و(?=...)/u, "");
-
-/**
- * Returns the spaced words of a post in both of its readings, as internal/data/text has them in reread.go.
- * @param {string} text
- */
-export function wordsIn(text) {
-  const parted = text
-    .replace(halfSpace, " ")
-    .replace(mayStandForWords, (sign) => (sign === sign.normalize("NFKD") ? sign : ` ${sign} `));
-  const second = fold(parted).replace(joinedWords, (joined) => withoutClitic(joined.replaceAll("'", "")));
-  return new Set([...`${fold(text)} ${second}`.matchAll(token)].map(([, , found]) => found));
-}
-
-/** @type {(joined: string) => string[]} */
-function spellingsOf(joined) {
-  const spellings = [joined, joined.replace(/.$/u, (last) => finalTwins.get(last) ?? last)];
-  const takesArticle = isArabic.test(joined) && !/^(?:ال|ل?.$)/u.test(joined);
-  return spellings.flatMap((spelling) => (takesArticle ? [spelling, `ال${spelling}`] : [spelling]));
+  const isInsideWord = (i) =>
+    /[·・]/.test(s[i]) ||
+    /^[א-ת]['"][א-ת]$/.test(s[i - 1] + s[i] + s[i + 1]) ||
+    (/^[ぁ-ゖゝゞァ-ヶヽヾー][~〜]$/.test(s[i - 1] + s[i]) && classOf(s[i + 1]) === unspaced);
+  let end = first.tagEnd;
+  while (isInsideWord(end) && hasName(s, end, tagEnd(s, end))) end = tagEnd(s, end);
+  return tokens[j + 1].start >= end;
 }
 
 /**
- * Returns a test of whether those have each spaced word of a query whole, in some spelling.
- * It passes over ASCII words and numbers, which have spellings of other kinds.
- * @type {(typed: string) => (words: Set<string>) => boolean}
+ * Tells whether a quote between two texts is part of a Hebrew word, and so ends no phrase.
+ * @type {(before: string, after: string) => boolean}
  */
-export function hasWhole(typed) {
-  // Folding can lay bare the sign of an exclusion, and a link's trackers need not be there.
-  const required = fold(typed.replace(tie, "⁀")).replace(/(?:^|[ "])-.*|[?&]\w+=.*/u, "");
-  const wanted = (required.match(joinedWords) ?? [])
-    .filter((joined) => /\P{ASCII}/u.test(joined) && !/\d/.test(joined))
-    .map((joined) => ({ apart: read(joined).tokens, spellings: spellingsOf(joined.replace(/['⁀]/g, "")) }));
-  return (words) =>
-    wanted.every(
-      ({ apart, spellings }) => apart.every(({ text }) => words.has(text)) || spellings.some((one) => words.has(one)),
-    );
-}
+export const isGershayim = (before, after) =>
+  /^[א-ת]/.test(after) && /[א-ת]/.test([...before].findLast((char) => classOf(char) !== accent) ?? "");

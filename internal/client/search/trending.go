@@ -45,7 +45,7 @@ type survey struct {
 // NoteStored counts a post that this peer stores.
 func (r *Reader) NoteStored(e *shard.Entry) {
 	r.Sample.Add(e.PostTerms(), e.Shard.Home)
-	r.trends.tally.Add(e.PostTerms(), e.Record.ID.Time(), r.Verifier.Now())
+	r.trends.tally.Add(e.Record.Text, e.Record.ID.Time(), r.Verifier.Now())
 }
 
 // ServeTrends answers others' surveys.

@@ -9,14 +9,12 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
-	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/data/text"
 )
 
@@ -52,14 +50,14 @@ type heat struct {
 
 func (h heat) by(now time.Time) float64 { return h.weight * weight(now.Sub(h.at)) }
 
-// Add counts a post with these terms.
-func (t *Tally) Add(terms []shard.Term, dated, now time.Time) {
-	left := tagsPerPost
-	for _, term := range terms {
-		if left > 0 && strings.HasPrefix(term.Name, "#") && now.Sub(dated) < Window {
-			t.raise(term.Name, weight(now.Sub(dated)), now)
-			left--
-		}
+// Add counts a post's hashtags.
+func (t *Tally) Add(post string, dated, now time.Time) {
+	if now.Sub(dated) >= Window {
+		return
+	}
+	tags := text.FoldedHashtags(post)
+	for _, tag := range tags[:min(len(tags), tagsPerPost)] {
+		t.raise(tag, weight(now.Sub(dated)), now)
 	}
 }
 
@@ -69,10 +67,7 @@ func (t *Tally) raise(tag string, by float64, now time.Time) {
 	if t.tags == nil {
 		t.tags, _ = simplelru.NewLRU[string, heat](tagsKept, nil) // fails only for a size below 1
 	}
-	before, known := t.tags.Peek(tag)
-	if !known {
-		tag = strings.Clone(tag) // or it would keep its post's text in memory
-	}
+	before, _ := t.tags.Peek(tag)
 	t.tags.Add(tag, heat{before.by(now) + by, now})
 }
 
@@ -105,7 +100,7 @@ func Candidates(lists [][]string) []string {
 	for _, list := range lists {
 		list = list[:min(len(list), Listed)]
 		for place, tag := range list {
-			if slices.Index(list, tag) == place && text.IsHashtagTerm(tag) {
+			if slices.Index(list, tag) == place && text.IsFoldedHashtag(tag) {
 				votes[tag] += float64(Listed*len(lists) - place)
 			}
 		}

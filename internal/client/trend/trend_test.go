@@ -5,24 +5,31 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/murmur-search/murmur/internal/data/shard"
 )
 
 func TestATallyForgetsAndIgnoresOldPosts(t *testing.T) {
 	var tally Tally
 	now := time.Now()
 	for range 3 {
-		tally.Add(shard.Words([]string{"word", "#earlier"}), now, now)
-		tally.Add(shard.Words([]string{"#imported"}), now.Add(-Window), now)
+		tally.Add("word #Earlier", now, now)
+		tally.Add("#imported", now.Add(-Window), now)
 	}
 	now = now.Add(2 * halfLife)
-	tally.Add(shard.Words([]string{"#later"}), now, now)
+	tally.Add("#later", now, now)
 	if got := tally.Busiest(now); !slices.Equal(got, []string{"#later", "#earlier"}) {
 		t.Errorf("the busiest are %q", got)
 	}
 	if got := tally.Busiest(now.Add(Window)); len(got) > 0 {
 		t.Errorf("an hour later they are %q", got)
+	}
+}
+
+func TestAHashtagTrendsWholeThoughItsTermEndsAtASign(t *testing.T) {
+	var tally Tally
+	now := time.Now()
+	tally.Add("#まった〜り #צה״ל", now, now)
+	if got := Candidates([][]string{tally.Busiest(now)}); !slices.Equal(got, []string{`#צה"ל`, "#まった〜り"}) {
+		t.Errorf("the candidates are %q", got)
 	}
 }
 

@@ -15,10 +15,11 @@ func (m *Matcher) Weigh(r *posting.Record) (matches bool, work text.Work) {
 		if r.Kind != posting.Post || !m.Concerns(r.ID) || !m.query.Allows(r.Author) {
 			return false, 0
 		}
-		if m.query.MatchLabels(r.Labels) {
-			matches, work = m.query.Weigh(r.Text)
+		var textWork text.Work
+		if matches, work = m.query.WeighLabels(r.Labels, r.Text); matches {
+			matches, textWork = m.query.Weigh(r.Text)
 		}
-		return matches, work + labelWork*text.Work(len(r.Labels))
+		return matches, work + textWork + labelWork*text.Work(len(r.Labels))
 	case Named, Extending, Resembling, Scattered:
 		_, ok := m.Rank(r)
 		return ok, m.RankWork(r)

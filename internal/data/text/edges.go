@@ -14,6 +14,10 @@ const (
 	wholeHost                   // and no subdomain will do
 	hostHyphen                  // a hyphen comes before it, and stands for no other gap
 	hostEnd
+	hashtagEnd // the last token of a hashtag
+
+	// trailing are the demands on what follows a token.
+	trailing = suffixed | hostEnd | hashtagEnd
 )
 
 // markEdges notes the demands of a query's tokens.
@@ -22,6 +26,13 @@ func (p pattern) markEdges() {
 		t := &p.tokens[i]
 		if t.tagEnd > 0 && !t.isHashtag(p.folded) && !namesServer(p.folded, t.tagEnd) {
 			t.edges |= noServer
+		}
+		if t.isHashtag(p.folded) {
+			last := i
+			for !p.endsHashtag(last) {
+				last++
+			}
+			p.tokens[last].edges |= hashtagEnd
 		}
 		if t.class != letter {
 			continue
@@ -62,6 +73,7 @@ func (p pattern) meetsEdges(want token, post reading, j int) bool {
 	case want.edges&signed != 0 && (got.start == 0 || post.folded[got.start-1] != p.folded[want.start-1]),
 		want.edges&suffixed != 0 && !bytes.Equal(suffixOf(p.folded, want), suffixOf(post.folded, got)),
 		want.edges&noServer != 0 && namesServer(post.folded, got.tagEnd),
+		want.edges&hashtagEnd != 0 && !post.endsHashtag(j),
 		want.edges&hostHyphen != 0 && !isHyphens(post.gap(j)):
 		return false
 	}

@@ -171,5 +171,11 @@ func (g *grouper) clause(typed string, negated bool) choice {
 			return g.join(only(typed), only(alias), !negated)
 		}
 	}
-	return only(typed)
+	c := only(typed)
+	if !negated {
+		for _, spelling := range linkSpellings(typed) {
+			c = g.join(c, only(spelling), true)
+		}
+	}
+	return c
 }

@@ -81,7 +81,7 @@ func (p pattern) markHosts() {
 // and the parameters that only say where it was shared.
 func (p pattern) bareLink() pattern {
 	start := 0
-	if scheme := p.word(0); len(p.tokens) > 1 && (scheme == "http" || scheme == "https") && string(p.gap(1)) == "://" {
+	if p.hasSchemeAt(0) {
 		start = 1
 	}
 	if p.tokens[start].edges&hostStart == 0 {

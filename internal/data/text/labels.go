@@ -159,22 +159,28 @@ func (q *Query) cutLabels(s string) (rest string, err error) {
 	}
 }
 
-// Traits returns labels that every matching post has, and that have no shard. Callers must not change it.
-func (q *Query) Traits() []string { return q.traits }
+// Traits returns labels that every matching post has, and that have no shard.
+func (q *Query) Traits() []string {
+	return slices.DeleteFunc(slices.Clone(q.traits), func(trait string) bool { return trait == linkLabel })
+}
 
-// MatchLabels reports whether a post's labels satisfy the query's.
-func (q *Query) MatchLabels(labels []string) bool {
+// WeighLabels reports whether a post satisfies the query's labels, and the work that it took to read its text.
+func (q *Query) WeighLabels(labels []string, text string) (matches bool, work Work) {
 	if len(q.labels) == 0 {
-		return true
+		return true, 0
 	}
 	terms, traits := LabelTerms(labels)
 	for _, c := range q.labels {
 		label, negated := strings.CutPrefix(c, "-")
-		if negated == (slices.Contains(terms, label) || slices.Contains(traits, label)) {
-			return false
+		has := slices.Contains(terms, label) || slices.Contains(traits, label)
+		if !has && label == linkLabel {
+			has = hasLink(text, &work)
+		}
+		if has == negated {
+			return false, work
 		}
 	}
-	return true
+	return true, work
 }
 
 // MentionsMe reports whether the query has to:me, and so cannot be sent as it is.

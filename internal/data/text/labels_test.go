@@ -56,8 +56,12 @@ func TestWhatLabelsAreFoundBy(t *testing.T) {
 		"has:big a":               false,
 		"-lang:pt a":              false,
 	} {
-		if q, err := ParseQuery(query); err != nil || q.MatchLabels(labels) != want {
-			t.Errorf("%q: %v, want a match: %t", query, err, want)
+		q, err := ParseQuery(query)
+		if err != nil {
+			t.Fatalf("%q: %v", query, err)
+		}
+		if matches, _ := q.WeighLabels(labels, ""); matches != want {
+			t.Errorf("%q: want a match: %t", query, want)
 		}
 	}
 }

@@ -3,9 +3,10 @@ package text
 import (
 	"bytes"
 	"slices"
+	"strings"
 )
 
-// maxSyllableTerms bounds the terms taken from one run of an unspaced script. Any
+// maxSyllableTerms bounds the terms taken from one run of an unspaced script, or of a link's escapes. Any
 // one of them finds every match, so more would only lengthen the answer.
 const maxSyllableTerms = 8
 
@@ -156,8 +157,12 @@ func (p pattern) allowsGap(i int, got []byte) bool {
 		insideWord := p.tokens[i-1].class == unspaced && p.tokens[i].class == unspaced
 		return !insideWord || len(got) == 0
 	}
-	return bytes.ContainsAny(want, " ,") || string(want) == "-" || string(want) == tie || bytes.Equal(want, got)
+	return bytes.ContainsAny(want, " ,") || string(want) == "-" || string(want) == tie ||
+		bytes.Equal(want, got) || withOneWaveDash(want) == withOneWaveDash(got)
 }
+
+// withOneWaveDash unites the two code points that keyboards give for that sign. Folding turns the other into a tilde.
+func withOneWaveDash(folded []byte) string { return strings.ReplaceAll(string(folded), "~", "〜") }
 
 // split parts an unquoted pattern at commas and around emoji, where people mean
 // separate words although they type no space.
@@ -181,7 +186,8 @@ func (p pattern) addTerms(terms []string) []string {
 		if len(p.choiceAround(i).others) > 0 {
 			continue
 		}
-		if i > 0 && len(p.gap(i)) > 0 {
+		escaped := i > 0 && bytes.HasSuffix(p.gap(i), []byte("%"))
+		if i > 0 && len(p.gap(i)) > 0 && !escaped {
 			syllables = 0
 		}
 		end := t.end
@@ -194,7 +200,7 @@ func (p pattern) addTerms(terms []string) []string {
 		if end <= coveredTo {
 			continue
 		}
-		if t.class == unspaced {
+		if t.class == unspaced || escaped {
 			if syllables++; syllables > maxSyllableTerms {
 				continue
 			}

@@ -63,7 +63,8 @@ func finds(search Search, post string, author byte) bool {
 				return false
 			}
 		}
-		return !slices.Contains(a.Except.Keys, [32]byte{author}) && a.Match(post)
+		labelled, _ := a.WeighLabels(nil, post)
+		return !slices.Contains(a.Except.Keys, [32]byte{author}) && labelled && a.Match(post)
 	})
 }
 

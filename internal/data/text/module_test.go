@@ -3,7 +3,6 @@ package text
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -11,8 +10,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 )
 
 // A verdict is what a peer makes of a query and a post.
@@ -31,8 +28,7 @@ func (v *verdicts) add(query, post string, author byte) {
 	}
 }
 
-// checkInModule fails for each match that js/matching.mjs rejects, and returns the share of the others that it does.
-func (v verdicts) checkInModule(t *testing.T) (caught float64) {
+func (v verdicts) askModule(t *testing.T) (passes []bool) {
 	t.Helper()
 	if _, err := exec.LookPath("node"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("needs Node.js")
@@ -47,11 +43,16 @@ func (v verdicts) checkInModule(t *testing.T) (caught float64) {
 		console.log(JSON.stringify(cases.map(passes)));`)
 	node.Stdin, node.Stderr = bytes.NewReader(input), t.Output()
 	output, _ := node.Output() // it then gives no JSON
-	var passes []bool
 	if err := json.Unmarshal(output, &passes); err != nil || len(passes) != len(v) {
 		t.Fatal(err)
 	}
-	others := 0.0
+	return passes
+}
+
+// checkInModule fails for each match that js/matching.mjs rejects, and returns the share of the others that it does.
+func (v verdicts) checkInModule(t *testing.T) (caught float64) {
+	t.Helper()
+	passes, others := v.askModule(t), 0.0
 	for i, c := range v {
 		if c.matches && !passes[i] {
 			t.Errorf("%q is kept from finding %q", c.Query, c.Text)
@@ -247,17 +248,65 @@ func TestTheJavaScriptModuleExcludesLinksAndMentionsAsAPeerDoes(t *testing.T) {
 	}
 }
 
-// The module lacks the spellings of numbers and of kana, and so does not cut a required word of those as a peer does.
-func TestKnownBugTheJavaScriptModuleTakesPartOfANumberOrASyllable(t *testing.T) {
+func TestTheJavaScriptModuleTakesNoPartOfANumberOrASyllable(t *testing.T) {
 	var v verdicts
 	for query, post := range map[string]string{"200": "12000", "web": "web3", "ป": "ไป"} {
 		v.add(query, post, 1)
 	}
-	caught := v.checkInModule(t)
-	knownbug.Always(t, func() error {
-		if caught < 1 {
-			return errors.New("a longer word passes")
+	v.expectTheSameInModule(t)
+}
+
+// The runtime's Unicode may be newer than a peer's tables.
+func TestTheJavaScriptModuleReadsEveryCharacterAsAPeerDoes(t *testing.T) {
+	var v verdicts
+	for r := rune(0x80); r < 0x20000; r++ {
+		if _, known := lookUp(r); r%16 == 0 || r < 0x3400 || !known && r%4 == 0 {
+			v.add("storm -drill", "storm drill"+string(r), 1)
+			v.add("drill"+string(r), "Drill"+strings.ToUpper(string(r)), 1)
 		}
-		return nil
-	})
+	}
+	v.checkInModule(t)
+}
+
+func TestTheJavaScriptModuleMatchesWordsExactlyAsAPeerDoes(t *testing.T) {
+	var v verdicts
+	r := rand.New(rand.NewPCG(5, 6))
+	for _, soup := range []string{
+		"1|12|200|000|5|.|,| |'|٬|#|web|km|㎞|²|$|+",
+		"don|t|n|'|’|o|s|it|we|ll|_| |-|#|@|c|+|.|é",
+		"كتب|خان|ال|و|ب|لل|ة|ه|ہ|ى|ي|\u200c|ﷺ| |#|'",
+		"ね|こ|ネ|コ|ー|〜|・|猫|#| |ไ|ป|า|👍|🏽|\u200d|അവ|ൻ|ന്",
+		"צה|ל|ג|׳|״|#| |a",
+		"https://|www.|a|b|ü|.org|.js|.de|-|.|/|@|?utm_a=|%C3%BC|xn--tda|#| ",
+	} {
+		pieces := strings.Split(soup, "|")
+		for range 4000 {
+			parts := make([]string, 1+r.IntN(6))
+			for i := range parts {
+				parts[i] = pieces[r.IntN(len(pieces))]
+			}
+			query := strings.Join(parts, "")
+			for range r.IntN(3) {
+				parts = slices.Insert(parts, r.IntN(len(parts)+1), pieces[r.IntN(len(pieces))])
+			}
+			parts[r.IntN(len(parts))] = []string{"", pieces[r.IntN(len(pieces))]}[r.IntN(2)]
+			post := "zebra " + strings.Join(parts, "")
+			v.add([]string{query, `"` + query + `"`, `zebra -"` + query + `"`, "zebra has:link"}[r.IntN(4)], post, 1)
+		}
+	}
+	for _, c := range slices.Concat(kindCases, linkCases) {
+		for _, post := range slices.Concat(c.finds, c.misses) {
+			v.add(c.query, post, 1)
+		}
+	}
+	v.expectTheSameInModule(t)
+}
+
+func (v verdicts) expectTheSameInModule(t *testing.T) {
+	t.Helper()
+	for i, passes := range v.askModule(t) {
+		if passes != v[i].matches {
+			t.Errorf("%q on %q: the module says %t", v[i].Query, v[i].Text, passes)
+		}
+	}
 }

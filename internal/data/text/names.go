@@ -84,3 +84,14 @@ func ParseNameQuery(s string) (q NameQuery, err error) {
 	}
 	return q, nil
 }
+
+// Mentions returns the distinct @names of a post, folded. One that names a server is of another network, and left out.
+func Mentions(post string) (names []string) {
+	folded := fold(nil, post)
+	for _, t := range scan(nil, folded) {
+		if t.tagEnd > 0 && !t.isHashtag(folded) && !namesServer(folded, t.tagEnd) {
+			names = addTerm(names, string(t.tagIn(folded)))
+		}
+	}
+	return names
+}

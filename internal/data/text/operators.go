@@ -94,7 +94,7 @@ func (c *cutter) all() (pieces []piece) {
 			c.depth--
 			pieces = append(pieces, piece{typed: ")", bracket: true})
 		case c.take(`"`):
-			phrase := c.until(func(_, sign string) bool { return sign == `"` })
+			phrase := c.until(c.endsPhrase)
 			c.take(`"`)
 			pieces = append(pieces, piece{typed: `"` + phrase + `"`, minus: minus})
 		default:
@@ -124,6 +124,11 @@ func (c *cutter) until(ends func(before, sign string) bool) string {
 	before := c.rest[:end]
 	c.rest = c.rest[end:]
 	return before
+}
+
+func (c *cutter) endsPhrase(before, sign string) bool {
+	_, size := utf8.DecodeRuneInString(c.rest[len(before):])
+	return sign == `"` && !isGershayim(before, c.rest[len(before)+size:])
 }
 
 // syntaxAfterComma ends a word, outside a link, though no space was typed.

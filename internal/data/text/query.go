@@ -53,7 +53,7 @@ func parseQuery(s string, from *[32]byte) (*Query, error) {
 		return nil, err
 	}
 	// Folding comes first so that curly quotes and full-width signs work as syntax.
-	for rest := string(fold(nil, hyphenateLigatures(markTies(s)))); rest != ""; {
+	for rest := string(fold(nil, hyphenateLigatures(markTies(withChillus.Replace(s))))); rest != ""; {
 		var c clause
 		c, rest = cutClause(rest)
 		if err := q.add(c); err != nil {
@@ -127,12 +127,22 @@ type clause struct {
 func cutClause(s string) (c clause, rest string) {
 	s, c.negated = strings.CutPrefix(strings.TrimLeft(s, " "), "-")
 	if s, c.quoted = strings.CutPrefix(s, `"`); c.quoted {
-		c.body, rest, _ = strings.Cut(s, `"`)
+		c.body, rest = cutPhrase(s)
 		c.body = strings.Join(strings.Fields(c.body), " ")
 	} else {
 		c.body, rest, _ = strings.Cut(s, " ")
 	}
 	return c, rest
+}
+
+// cutPhrase cuts a folded query at the quote that closes its phrase.
+func cutPhrase(s string) (phrase, rest string) {
+	for i, r := range s {
+		if r == '"' && !isGershayim(s[:i], s[i+1:]) {
+			return s[:i], s[i+1:]
+		}
+	}
+	return s, ""
 }
 
 func (c clause) String() string {

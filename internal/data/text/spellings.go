@@ -70,8 +70,8 @@ func (p pattern) respelled(c respelling, spelling string) pattern {
 		spelling += string(suffixOf(p.folded, last))
 	}
 	other := newPattern(spelling)
-	other.tokens[0].edges |= first.edges &^ (suffixed | hostEnd)
-	other.tokens[len(other.tokens)-1].edges |= last.edges & (suffixed | hostEnd)
+	other.tokens[0].edges |= first.edges &^ trailing
+	other.tokens[len(other.tokens)-1].edges |= last.edges & trailing
 	return other
 }
 
@@ -95,7 +95,8 @@ func (p pattern) spellingsAt(i int) (to int, spellings []string) {
 	case t.tagEnd > 0:
 		extend(func(next int) bool { return p.tokens[next].start < t.tagEnd })
 		if tag := string(p.stretch(i, to)); t.isHashtag(p.folded) {
-			spellings = append(finalLetters(tag), strings.Map(toHiragana, tag), strings.Map(toKatakana, tag))
+			spellings = append(finalLetters(toArabicKeys.Replace(tag)),
+				toUrduKeys.Replace(tag), withoutChillus.Replace(tag), strings.Map(toHiragana, tag), strings.Map(toKatakana, tag))
 		}
 	case kanaOf(first) != 0:
 		extend(func(next int) bool {
@@ -125,7 +126,7 @@ func wordSpellings(word string) []string {
 	case slices.Contains(falseContractions, word):
 		return nil
 	case isArabic(first):
-		return arabicSpellings(joined)
+		return append(arabicSpellings(toArabicKeys.Replace(joined)), joined, toUrduKeys.Replace(joined))
 	case joined != word:
 		return []string{joined}
 	case isDigit([]byte(word), 0):
@@ -134,8 +135,22 @@ func wordSpellings(word string) []string {
 	if spelled, found := contractionsByLetters[word]; found {
 		return []string{spelled}
 	}
-	return nil
+	return []string{withoutChillus.Replace(word)}
 }
+
+// An Urdu keyboard has its own code points for heh and teh marbuta.
+var (
+	toUrduKeys   = strings.NewReplacer("ه", "ہ", "ة", "ۃ")
+	toArabicKeys = strings.NewReplacer("ہ", "ه", "ۃ", "ة")
+)
+
+// Malayalam's chillus and Bengali's khanda ta have code points, and are also typed as a consonant, a virama
+// and a joiner. Folding drops the joiner.
+var (
+	withoutChillus = strings.NewReplacer("ൺ", "ണ്", "ൻ", "ന്", "ർ", "ര്", "ൽ", "ല്", "ൾ", "ള്", "ൿ", "ക്", "ৎ", "ত্")
+	withChillus    = strings.NewReplacer("ണ്\u200d", "ൺ", "ന്\u200d", "ൻ", "ര്\u200d", "ർ", "ല്\u200d", "ൽ",
+		"ള്\u200d", "ൾ", "ക്\u200d", "ൿ", "ত্\u200d", "ৎ")
+)
 
 var contractionsByLetters = func() map[string]string {
 	spelled := map[string]string{}

@@ -98,7 +98,11 @@ func isLoneEmoji(chunk string) bool {
 // breaker tells the runes that surely end a word inside chunk.
 func breaker(chunk string) func(rune) bool {
 	hasDigit := strings.ContainsFunc(chunk, unicode.IsDigit) // 1,000 may be one word
+	hasHebrew := strings.ContainsFunc(chunk, func(r rune) bool { return unicode.Is(unicode.Hebrew, r) })
 	return func(r rune) bool {
+		if hasHebrew && strings.ContainsRune(`"“”`, r) { // it may stand for gershayim
+			return false
+		}
 		return isEmoji(r) || strings.ContainsRune(`!?()"“”…。、،؟।`, r) || r == ',' && !hasDigit
 	}
 }
