@@ -191,6 +191,11 @@ func (p *Peer) WithSigner(signer crypto.Signer) (Methods, error) {
 	return api.WithSigner(p.Methods, signer)
 }
 
+// LabelsFor returns a draft's labels, with those for the thread of a reply and for each @name. It publishes nothing.
+func (p *Peer) LabelsFor(ctx context.Context, draft Draft) (Labelling, error) {
+	return api.LabelsFor(ctx, p.Methods, draft)
+}
+
 // Addr is the address of the peer's UDP socket. Others can join it if Config.Listen names a host,
 // and otherwise its port at an address of this machine.
 func (p *Peer) Addr() netip.AddrPort { return p.node.Addr() }

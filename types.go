@@ -12,6 +12,8 @@ type (
 	Identity = api.Identity
 	// Draft is a post to be published.
 	Draft = api.Draft
+	// Labelling is the labels that follow from a draft.
+	Labelling = api.Labelling
 	// Version is the text and time of a post that has no payload.
 	Version = api.Version
 	// ProfileDraft replaces an identity's profile.

@@ -186,6 +186,26 @@ paths:
         "200": {description: The page, content: {application/json: {schema: {$ref: "#/components/schemas/PostAnswer"}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/labels:
+    post:
+      operationId: labels
+      summary: Find the labels that follow from a draft's parent and @names. It publishes nothing.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Draft"}}}
+      responses:
+        "200":
+          description: The draft's labels and those that were found, and the reply:ID and @names for which some may be lacking
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [labels, unresolved]
+                properties:
+                  labels: {type: array, items: {type: string}}
+                  unresolved: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/trending:
     get:
       operationId: trending

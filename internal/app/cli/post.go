@@ -38,6 +38,7 @@ func postCommand() *cobra.Command {
 		}
 		return cobra.MinimumNArgs(1)(cmd, args)
 	}
+	asTyped := cmd.Flags().Bool("only-labels-given", false, "add no labels for the thread of a reply, or for each @name")
 	as := asFlag(cmd)
 	date := cmd.Flags().String("time", "", "date the post in the past, with an RFC 3339 `time` or YYYY-MM-DD")
 	payloadOf := payloadFlags(cmd)
@@ -60,12 +61,29 @@ func postCommand() *cobra.Command {
 				return err
 			}
 		}
+		if !*asTyped {
+			if draft.Labels, err = s.labelsFor(ctx, draft); err != nil {
+				return fmt.Errorf("refused: %w", err)
+			}
+		}
 		receipt, err := author.Publish(ctx, draft)
 		if err != nil {
 			return fmt.Errorf("%s: %w", failedWrite(err), err)
 		}
 		return s.showReceipt(receipt)
 	})
+}
+
+func (s *session) labelsFor(ctx context.Context, draft api.Draft) ([]string, error) {
+	labelling, err := api.LabelsFor(ctx, s.peer, draft)
+	for _, source := range labelling.Unresolved {
+		missed := "to:me may miss this post"
+		if strings.HasPrefix(source, "reply:") {
+			missed = "this post may be missing from its thread"
+		}
+		fmt.Fprintf(s.notes, "%s could not be looked up in full, so %s.\n", text.Printable(source), missed)
+	}
+	return labelling.Labels, err
 }
 
 // failedWrite says "refused" only when the post is sure never to appear.

@@ -33,6 +33,7 @@ var routeInputs = map[string]inputs{
 	"POST /v1/peers/retire":   {body: true},
 	"POST /v1/invitations":    {body: true},
 	"POST /v1/posts":          {body: true},
+	"POST /v1/labels":         {body: true},
 	"PUT /v1/profile":         {body: true},
 	"PATCH /v1/profile":       {body: true},
 	"POST /v1/purges":         {body: true},

@@ -17,6 +17,7 @@ func (h *handler) peerRoutes() map[string]Route {
 		"POST /v1/identities":              withBody(h.createIdentity),
 		"GET /v1/identities/{name}/secret": h.secret,
 		"POST /v1/posts":                   withBody(h.publish),
+		"POST /v1/labels":                  withBody(h.labels),
 		"GET /v1/posts/{id}":               h.receipt,
 		"DELETE /v1/posts/{id}":            h.deletePost,
 		"GET /v1/search":                   paged(h.Peer.Search),
@@ -71,6 +72,11 @@ func (h *handler) secret(r *http.Request) (int, any, error) {
 func (h *handler) publish(ctx context.Context, draft api.Draft) (int, any, error) {
 	receipt, err := h.Peer.Publish(ctx, draft)
 	return writeStatus(receipt.State, http.StatusCreated), withLists(receipt), err
+}
+
+func (h *handler) labels(ctx context.Context, draft api.Draft) (int, any, error) {
+	labelling, err := api.LabelsFor(ctx, h.Peer, draft)
+	return http.StatusOK, labelling, err
 }
 
 func (h *handler) receipt(r *http.Request) (int, any, error) {

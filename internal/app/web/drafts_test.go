@@ -192,3 +192,37 @@ func TestAWriteThatWasNeverSentIsNotInDoubt(t *testing.T) {
 	page.sees("#compose-error", "does not answer")
 	page.want(`!document.querySelector("#compose").innerText.includes("may")`)
 }
+
+func TestTextThatReplacesAnUnsentReplyAnswersThePostChosenLast(t *testing.T) {
+	peer, page := withTwoPosts(t)
+	page.click("#results li:first-child .answer")
+	page.fill("#draft", "I agree"+kb.Escape)
+	page.click("#results li:last-child .answer")
+	page.press("!")
+	page.sees("#compose-error", "unsent draft")
+	page.holds(`document.querySelector("#draft").select()`)
+	page.press("I do not")
+	page.click("#publish")
+	if draft := (<-peer.writes).(api.Draft); draft.Text != "I do not" || draft.Labels[0] != "reply:second" {
+		t.Errorf("it goes out as %+v", draft)
+	}
+}
+
+func TestADraftFromBeforeTheFirstKeyIsNotSentAsItsNamesake(t *testing.T) {
+	peer := lonePeer(t)
+	page := open(t, linkTo(t, peer).url)
+	page.click("#open-compose")
+	page.fill("#draft", "by the first key"+kb.Escape)
+	first := must(peer.CreateIdentity(t.Context(), api.DefaultIdentity, ""))
+	page.do(chromedp.Reload())
+	page.click("#open-profile")
+	page.sees("#own-key", first.Key[:4])
+	if err := peer.RemoveIdentity(t.Context(), api.DefaultIdentity); err != nil {
+		t.Fatal(err)
+	}
+	page.do(chromedp.Reload())
+	page.click("#open-compose")
+	page.click("#publish")
+	page.until(`document.querySelector("#compose-error").textContent || document.querySelector("#activity li")`)
+	wantPending(t, peer)
+}

@@ -51,6 +51,30 @@ func TestASocialAppOnRealPeers(t *testing.T) {
 		ana.picture("suggestions")
 	})
 
+	t.Run("a mention, and a thread through a reply that names only its parent", func(t *testing.T) {
+		ana := network.Peers[0].Client()
+		must(ana.SetProfile(t.Context(), api.ProfileDraft{Username: "lockkeeper"}))
+		first := must(ana.Publish(t.Context(), api.Draft{Text: "Sluice news"}))
+		must(ana.Publish(t.Context(), api.Draft{Text: "Which gate?", Labels: []string{"reply:" + first.ID}}))
+		bob := at(t, 5)
+		bob.fill("#query", "which gate")
+		bob.click("#results .answer")
+		bob.fill("#draft", "The lower one")
+		bob.click("#publish")
+		bob.sees("#activity .badge", "saved")
+		bob.fill("#query", "sluice news")
+		bob.sees("#results .text", "Sluice news")
+		bob.click("#results .root")
+		bob.sees("#results li:first-child", "The lower one")
+		bob.counts("#results li", 2)
+		bob.post("Ask @LockKeeper or @nobody_at_all")
+		bob.sees("#activity", "Could not look up @nobody_at_all")
+
+		keeper := at(t, 0)
+		keeper.fill("#query", "to:me")
+		keeper.sees("#results", "Ask @LockKeeper")
+	})
+
 	t.Run("a list of mutes", func(t *testing.T) {
 		publish(t, network.Peers[1], "cheap sandbags")
 		publish(t, network.Peers[2], "I am the warden")

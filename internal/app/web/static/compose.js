@@ -18,6 +18,7 @@ const tracked = new Map(); // the lines of pending posts and deletes, by the pos
 let sending = false;
 let retryAt = 0;
 let doubtLine = null; // tells of a try from before a reload
+let waitingReply = null; // what the member chose to answer while the draft was about something else
 
 const hasText = () => draft.value.trim() !== "";
 const isAnyInDoubt = () => kept("tries")?.length > 0;
@@ -37,7 +38,15 @@ export function startCompose() {
     choose(target.value);
   });
   draft.value = kept("draft") ?? "";
-  draft.addEventListener("input", () => setDraft(draft.value));
+  draft.addEventListener("beforeinput", () => {
+    if (draft.selectionEnd - draft.selectionStart === draft.value.length) takeWaitingReply();
+  });
+  draft.addEventListener("input", () => {
+    if (!hasText()) takeWaitingReply();
+    setDraft(draft.value);
+  });
+  document.addEventListener("redraw", pinAuthorsKey);
+  pinAuthorsKey();
   appData.value = kept("draft-payload") ?? "";
   appData.addEventListener("input", () => setAppData(appData.value));
   draft.addEventListener("keydown", (event) => {
@@ -58,12 +67,18 @@ function setDraft(text) {
     doubtLine?.show("unconfirmed", notConfirmed);
     doubtLine = null;
   }
-  setText(byId("compose-error"), "");
+  if (!waitingReply) setText(byId("compose-error"), "");
   drawControls();
+}
+
+/** Once nothing is left of the earlier draft, the new text answers the post that was chosen last. */
+function takeWaitingReply() {
+  if (waitingReply) setReply(waitingReply);
 }
 
 /** reply is null, or the draft's labels and what it is about. */
 function setReply(reply) {
+  waitingReply = null;
   keep("draft-reply", reply);
   drawControls();
 }
@@ -82,6 +97,12 @@ function setAuthor(identity) {
   keep("draft-author", identity);
 }
 
+/** A draft may be begun before its author has a key. From then on it is that key's, and no namesake's. */
+function pinAuthorsKey() {
+  const before = kept("draft-author");
+  if (before && !before.key) keep("draft-author", identityNamed(before.name));
+}
+
 /** @param {string[]} [labels] */
 const hasLabels = (labels = []) => labels.join() === (kept("draft-reply")?.labels ?? []).join();
 
@@ -92,7 +113,11 @@ function showWaitingDraft(label) {
 
 /** Opens the draft as an answer to a post with this text. */
 export function replyTo(about, labels) {
-  if (hasText() && !hasLabels(labels)) return showWaitingDraft("Reply");
+  if (hasText() && !hasLabels(labels)) {
+    holdDraft("This is your unsent draft from before. Post it first, or replace it with your new reply.");
+    waitingReply = { about, labels };
+    return;
+  }
   if (!sending) setReply({ about, labels });
   openCompose();
 }
@@ -116,6 +141,7 @@ export function draftButton(label, line, identity, { text, payload, labels }) {
 const author = () => (hasText() && kept("draft-author")) || chosenIdentity();
 
 function openCompose(identity = author()) {
+  waitingReply = null;
   if (!isAnyInDoubt()) setText(byId("compose-error"), "");
   drawChoice(byId("post-as"), identity);
   setAuthor(shownIn(byId("post-as")));
@@ -153,6 +179,21 @@ function tryAt(content, identity) {
   return earlier ?? { ...identity, post: { ...content, request_id: crypto.getRandomValues(new Uint32Array(4)).join("-") } };
 }
 
+/**
+ * Has the peer find the keys of a post's @names, and the thread of a parent that names none. Every try keeps what the first found.
+ * @returns {Promise<{labels?: string[], unresolved: string[]}>}
+ */
+async function labelsFor({ text, labels }) {
+  const has = (name) => labels?.some((label) => label.startsWith(name));
+  if (!text.normalize("NFKC").includes("@") && (!has("reply:") || has("root:"))) return { labels, unresolved: [] };
+  const asking = call("POST", "/v1/labels", { body: { text, labels } });
+  return asking.catch(() => ({ labels, unresolved: ["its mentions and thread"] }));
+}
+
+/** @param {string[]} unresolved */
+const unresolvedNote = (unresolved) =>
+  unresolved.map((source) => ` Could not look up ${source.startsWith("reply:") ? "its thread" : source}.`).join("");
+
 function keepTry(attempt) {
   const others = (kept("tries") ?? []).filter(({ post }) => post.request_id !== attempt.post.request_id);
   keep("tries", attempt.isInDoubt ? [...others, attempt] : others);
@@ -167,9 +208,10 @@ async function publish(event) {
   setText(byId("compose-error"), "");
   draft.focus(); // the button is about to be disabled
   drawControls();
+  attempt.found ??= await labelsFor(attempt.post);
   keepTry({ ...attempt, isInDoubt: true });
   try {
-    await conclude(attempt, await sendPost(identity, attempt.post));
+    await conclude(attempt, await sendPost(identity, { ...attempt.post, labels: attempt.found.labels }));
   } catch (error) {
     if (isRefusal(error)) keepTry(attempt);
     if (error.retryAfter) retryAt = performance.now() + error.retryAfter * 1000;
@@ -210,7 +252,7 @@ const heldNote = "Your peer is holding it back. Publish or cancel it under “pe
 /** @param {unknown[]} [shards] */
 const storedNote = (shards) => (shards?.length > 0 ? `Stored on ${count(shards.length, "shard")}.` : "Stored among your posts. It has no word to be found by.");
 
-function track({ post, isInDoubt, ...sentAs }, first) {
+function track({ post, isInDoubt, found, ...sentAs }, first) {
   const identity = sentAs.key ? sentAs : identityNamed(sentAs.name); // a first post has just made the key
   const line = addActivity(post.text);
   // The receipt may be that of a try from long ago.
@@ -218,7 +260,7 @@ function track({ post, isInDoubt, ...sentAs }, first) {
   const another = isInDoubt ? draftButton("Post another", line, identity, post) : null;
   const show = ({ state, shards, held }) => {
     const note = { saved: storedNote(shards), pending: held ? heldNote : pendingNote }[state];
-    if (note) line.show(state, note + once, another);
+    if (note) line.show(state, note + unresolvedNote(found.unresolved) + once, another);
     else line.show("cancelled", "It has been cancelled or deleted.", draftButton("Edit again", line, identity, post));
     return state;
   };

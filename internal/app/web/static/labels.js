@@ -30,7 +30,7 @@ export function labelLine(post) {
     button("Reply", () => replyTo(post.text, replyLabels(post)), { class: "plain answer" }),
     searchLink(`reply:${post.id}`, "Replies", { class: "replies" }),
     link("reply", "post:", "In reply to"),
-    threadOf(post) && searchLink(`root:${threadOf(post)}`, "Thread", { class: "root" }),
+    threadOf(post) && searchLink(`root:${threadOf(post)} OR reply:${threadOf(post)}`, "Thread", { class: "root" }),
     labelValue(post, "root") !== labelValue(post, "reply") && link("root", "post:", "First post"),
     link("quote", "post:", "Quoted post"));
 }
