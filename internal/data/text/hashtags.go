@@ -65,7 +65,8 @@ func isHebrew(r rune) bool { return r >= 'א' && r <= 'ת' }
 
 // isGershayim reports whether a quote between two texts is part of a Hebrew word, and so ends no phrase.
 func isGershayim(before, after string) bool {
-	last, _ := utf8.DecodeLastRuneInString(strings.TrimRightFunc(before, func(r rune) bool { return classOf(r) == accent }))
+	unpointed := strings.TrimRightFunc(before, func(r rune) bool { return classOf(r) == accent })
+	last, _ := utf8.DecodeLastRuneInString(unpointed)
 	next, _ := utf8.DecodeRuneInString(after)
 	return isHebrew(last) && isHebrew(next)
 }
@@ -80,7 +81,7 @@ func (r reading) endsHashtag(j int) bool {
 	return true
 }
 
-// FoldedHashtags returns the distinct hashtags of a post, each as a query for it. Those too long for a term are left out.
+// FoldedHashtags returns the distinct hashtags of a post, each as a query for it, except those too long for a term.
 func FoldedHashtags(post string) (tags []string) {
 	if !strings.ContainsAny(post, hashSigns) {
 		return nil
