@@ -3,20 +3,25 @@ package cli
 import (
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/murmur-search/murmur/internal/app/httpapi"
 )
 
-// servePeer starts a stand-in for a peer, and puts its token in the environment.
-// A mere function sees no request for a proof.
+// servePeer starts a stand-in for a peer, and puts its token in the environment. peer is given the token "token".
 func servePeer(t *testing.T, peer http.Handler) *httptest.Server {
-	const token = "token"
-	t.Setenv(tokenVariable, token)
-	_, isFunction := peer.(http.HandlerFunc)
-	return httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if httpapi.AnswerChallenge(w, r, token, r.Host); r.Method != http.MethodHead || !isFunction {
-			peer.ServeHTTP(w, r)
-		}
+	key, err := httpapi.NewRunKey(netip.IPv6Loopback())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv(tokenVariable, key.Token)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Header.Set("Authorization", strings.Replace(r.Header.Get("Authorization"), key.Token, "token", 1))
+		peer.ServeHTTP(w, r)
 	}))
+	server.TLS = key.TLS()
+	server.StartTLS()
+	return server
 }

@@ -47,9 +47,9 @@ func (f *nodeFlags) start(ctx context.Context) (peer *murmur.Peer, server *httpa
 
 // checkAPIPort keeps a start that is bound to fail from founding a network first.
 func checkAPIPort(ctx context.Context, dir, address string) error {
-	listener, err := net.Listen("tcp", address)
+	listeners, err := httpapi.Bind(address)
 	if err == nil {
-		return listener.Close()
+		return httpapi.CloseAll(listeners)
 	}
 	if isRunning(ctx, dir) {
 		return folderInUse(dir)

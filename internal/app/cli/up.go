@@ -112,13 +112,13 @@ func (f *upFlags) run(ctx context.Context, out, notes io.Writer) (err error) {
 	}
 	// This process serves the page, so that it outlives any peer that is killed from it.
 	own := network.Peers[0]
-	server, err := f.serve(f.config.Dir, httpapi.Config{Peer: own.Client(), Routes: network.Routes()})
+	server, page, err := f.serve(f.config.Dir, httpapi.Config{Peer: own.Client(), Routes: network.Routes()})
 	if err != nil {
 		return err
 	}
 	if err = server.Announce(dir); err == nil {
 		err = f.print(out, dir == f.config.Dir, upReport{
-			server.Client().PageURL(), f.config.Dir, f.config.Dir, f.config.Peers, own.Address(), float64(ready.Milliseconds()),
+			page, f.config.Dir, f.config.Dir, f.config.Peers, own.Address(), float64(ready.Milliseconds()),
 		})
 	}
 	if err == nil {
@@ -130,22 +130,27 @@ func (f *upFlags) run(ctx context.Context, out, notes io.Writer) (err error) {
 }
 
 // serve takes port 0 to mean that of a kept network's last run while it is free, so that its address lasts.
-func (f *upFlags) serve(dir string, config httpapi.Config) (*httpapi.Server, error) {
+// It also returns the page's URL.
+func (f *upFlags) serve(dir string, config httpapi.Config) (server *httpapi.Server, page string, err error) {
 	host, port, _ := net.SplitHostPort(f.api)
 	if last, _ := httpapi.ReadLine(f.config.Dir, pagePortFile); last != "" && port == "0" {
-		if server, err := serve(dir, net.JoinHostPort(host, last), config); !isListenError(err) {
-			return server, err
+		if server, err = serve(dir, net.JoinHostPort(host, last), config); err == nil {
+			return server, server.Client().PageURL(), nil
 		}
 	}
-	server, err := serve(dir, f.api, config)
-	if err != nil {
-		return nil, err
+	if server, err = serve(dir, f.api, config); err != nil {
+		return nil, "", err
 	}
-	_, port, _ = net.SplitHostPort(server.Client().Address())
+	client := server.Client()
+	if page = client.PageURL(); port == "0" {
+		// A port that the system has just picked is a new origin already, and needs no name that few programs resolve.
+		page = client.PageURLAt(client.Address())
+	}
+	_, port, _ = net.SplitHostPort(client.Address())
 	if err := httpapi.WriteLine(f.config.Dir, pagePortFile, port); err != nil {
-		return nil, errors.Join(err, server.Close())
+		return nil, "", errors.Join(err, server.Close())
 	}
-	return server, nil
+	return server, page, nil
 }
 
 // stayFindable returns when the network is to stop. A later `murmur up` takes over the address

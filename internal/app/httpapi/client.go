@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strconv"
 	"sync"
@@ -31,13 +33,12 @@ const (
 type Client struct {
 	transport *http.Transport
 	http      *http.Client
-	// impostor is the error for an address at which something answers that cannot prove the token.
-	impostor func() error
+	scheme    string
+	// tokenSource names where the token came from, for errors.
+	tokenSource string
 	// dir, if set, has the token of a peer that has restarted. isDirect says that its address there is the one to use.
 	dir      string
 	isDirect bool
-	// signs keeps the token from being sent.
-	signs bool
 
 	mu             sync.Mutex
 	address, token string
@@ -45,7 +46,7 @@ type Client struct {
 
 var _ api.Peer = (*Client)(nil)
 
-// NewClient returns a client for the API at address, which is HOST:PORT. It makes no request.
+// NewClient returns a client that speaks plain HTTP to whatever is at address, which is HOST:PORT. It makes no request.
 func NewClient(address, token string) *Client {
 	// No proxy and no redirects: the token goes to this address alone.
 	transport := &http.Transport{
@@ -53,7 +54,7 @@ func NewClient(address, token string) *Client {
 		IdleConnTimeout:       idleTimeout / 2,
 		ResponseHeaderTimeout: replyTimeout,
 	}
-	return &Client{address: address, token: token, transport: transport, http: &http.Client{
+	return &Client{scheme: "http", address: address, token: token, transport: transport, http: &http.Client{
 		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
@@ -73,8 +74,21 @@ func (c *Client) Token() string {
 	return c.token
 }
 
-// PageURL opens the web page. The token is in the fragment, which a browser never sends anywhere.
-func (c *Client) PageURL() string { return "http://" + c.Address() + "/#token=" + c.Token() }
+// PageURL opens the web page, on an origin of this run's own if localhost reaches the API.
+// The token is in the fragment, which a browser never sends anywhere.
+func (c *Client) PageURL() string {
+	address := c.Address()
+	host, port, _ := net.SplitHostPort(address)
+	if addr, _ := netip.ParseAddr(host); host == "localhost" || otherLocalhost[addr].IsValid() {
+		address = net.JoinHostPort(pageHost(c.Token()), port)
+	}
+	return c.PageURLAt(address)
+}
+
+// PageURLAt opens the web page at a HOST:PORT whose origin no other program has had.
+func (c *Client) PageURLAt(address string) string {
+	return "http://" + address + "/#token=" + c.Token()
+}
 
 // Close drops the client's idle connections. The peer goes on running.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
@@ -181,14 +195,16 @@ func (c *Client) open(ctx context.Context, method, path string, body any) (io.Re
 			return nil, api.Errorf(api.ErrInvalid, "%w", err)
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.findAddress()+path, bytes.NewReader(payload))
+	address, token := c.find()
+	request, err := http.NewRequestWithContext(ctx, method, c.scheme+"://"+address+path, bytes.NewReader(payload))
 	if err != nil {
 		return nil, api.Errorf(api.ErrInvalid, "%w", err)
 	}
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
-	response, err := c.send(request, payload)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, c.unreachable(ctx, err)
 	}
@@ -204,35 +220,21 @@ func (c *Client) open(ctx context.Context, method, path string, body any) (io.Re
 	return nil, failure.decode()
 }
 
-func (c *Client) send(r *http.Request, body []byte) (*http.Response, error) {
-	if c.signs {
-		return c.sendSigned(r, body)
-	}
-	token := c.Token()
-	response, err := c.sendAs("Bearer "+token, r)
-	if err == nil && response.StatusCode == http.StatusUnauthorized && token != c.Token() { // dialling found a newer
-		response.Body.Close()
-		return c.sendAs("Bearer "+c.Token(), r)
-	}
-	return response, err
-}
-
-// sendAs leaves r fit to be sent again.
-func (c *Client) sendAs(authorization string, r *http.Request) (_ *http.Response, err error) {
-	r = r.Clone(r.Context())
-	r.Header.Set("Authorization", authorization)
-	if r.Body, err = r.GetBody(); err != nil {
-		return nil, err
-	}
-	return c.http.Do(r)
-}
-
 func (c *Client) unreachable(ctx context.Context, cause error) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if errors.Is(cause, errNoProof) {
-		return c.impostor()
+	isPlain := errors.Is(cause, http.ErrSchemeMismatch)
+	switch {
+	case c.isDirect && (isPlain || errors.Is(cause, errWrongKey)):
+		return fmt.Errorf("%w: what listens at %s is not the peer of %s, or is an older version that needs a restart",
+			ErrUnreachable, c.Address(), c.dir)
+	case isPlain:
+		return fmt.Errorf("%w: what listens at %s is another program, an HTTP proxy, "+
+			"or an older version that needs a restart", ErrUnreachable, c.Address())
+	case errors.Is(cause, errWrongKey):
+		return api.Errorf(ErrUnauthorized, "what listens at %s did not make the token in %s\n"+
+			"A peer has a new token after each start", c.Address(), c.tokenSource)
 	}
 	// The cause can be tested for, but is left out of the message, which members read.
 	return api.Errorf(errors.Join(ErrUnreachable, cause), "%v at %s", ErrUnreachable, c.Address())

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 	"net"
 	"os"
@@ -13,10 +12,12 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 )
 
-// The one-line files in a peer's folder through which other programs find it.
+// The files in a peer's folder through which other programs find it.
 const (
 	// TokenFile holds the secret that every request carries. It is new at each start.
 	TokenFile = "api-token"
+	// certificateFile lets a script check, by TLS, that it has reached this run of the peer.
+	certificateFile = "api-certificate"
 	// metricsTokenFile holds a secret that lasts, and reads only the metrics.
 	metricsTokenFile = "metrics-token"
 	// AddressFile holds the API's HOST:PORT while it is served.
@@ -34,28 +35,25 @@ func Dial(dir string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	token, err := ReadLine(dir, TokenFile)
-	if err != nil {
-		return nil, err
+	client, err := DialAt(dir, address)
+	if err == nil {
+		client.isDirect = true
 	}
-	client := NewClient(address, token)
-	client.dir, client.isDirect, client.transport.DialContext = dir, true, client.dialProven
-	client.impostor = func() error {
-		return fmt.Errorf("%w: what listens at %s is not the peer of %s, or is an older version that needs a restart",
-			ErrUnreachable, client.Address(), dir)
-	}
-	return client, nil
+	return client, err
 }
 
-// findAddress follows a peer that has restarted on another port.
-func (c *Client) findAddress() string {
+// find returns the address and the token for a request. It follows a peer that has restarted.
+func (c *Client) find() (address, token string) {
+	if c.dir != "" {
+		token, _ = ReadLine(c.dir, TokenFile)
+	}
+	if c.isDirect {
+		address, _ = ReadLine(c.dir, AddressFile) // a stopped peer has none
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.isDirect {
-		newer, _ := ReadLine(c.dir, AddressFile) // a stopped peer has none
-		c.address = cmp.Or(newer, c.address)
-	}
-	return c.address
+	c.address, c.token = cmp.Or(address, c.address), cmp.Or(token, c.token)
+	return c.address, c.token
 }
 
 // DialAt is Dial for a peer that is reached at another address than its own, as through a tunnel.
@@ -72,11 +70,9 @@ func DialAt(dir, address string) (*Client, error) {
 // DialWith is DialAt for a token that is at hand. Errors name source as where it came from.
 func DialWith(address, token, source string) *Client {
 	client := NewClient(address, token)
-	client.signs = true
-	client.impostor = func() error {
-		return api.Errorf(ErrUnauthorized, "what listens at %s does not know the token in %s, "+
-			"or is an older version that needs a restart\nA peer has a new token after each start", address, source)
-	}
+	client.scheme, client.tokenSource = "https", source
+	client.transport.TLSClientConfig = pinnedTo(client.Token)
+	client.transport.TLSHandshakeTimeout = replyTimeout
 	return client
 }
 

@@ -28,7 +28,8 @@ func setSafetyHeaders(header http.Header) {
 // checkSite refuses requests that another web site made the member's browser send.
 func (h *handler) checkSite(r *http.Request) error {
 	if !h.isOwnHost(r) {
-		return api.Errorf(api.ErrForbidden, "foreign Host header: address this API as localhost or by its IP address")
+		return api.Errorf(api.ErrForbidden, "foreign Host header: address this API as localhost or by its IP address, "+
+			"and open the page at the address that 'murmur page' prints, which is new at each start")
 	}
 	for _, origin := range r.Header.Values("Origin") {
 		if !strings.EqualFold(origin, "http://"+r.Host) {
@@ -41,7 +42,8 @@ func (h *handler) checkSite(r *http.Request) error {
 // isOwnHost defeats DNS rebinding. It ignores the port, which a tunnel may have changed.
 func (h *handler) isOwnHost(r *http.Request) bool {
 	host := hostOf(r.Host)
-	if strings.EqualFold(host, "localhost") || (host != "" && strings.EqualFold(host, h.Host)) {
+	if strings.EqualFold(host, "localhost") || strings.EqualFold(host, pageHost(h.Token)) ||
+		(host != "" && strings.EqualFold(host, h.Host)) {
 		return true
 	}
 	addr, err := netip.ParseAddr(host)

@@ -10,8 +10,6 @@ import (
 	"strings"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/murmur-search/murmur/internal/api"
 )
 
@@ -31,9 +29,7 @@ type Config struct {
 	Routes map[string]Route
 	Log    *slog.Logger
 
-	// These outlast a change of Peer.
 	metricsToken string
-	nonces       *lru.Cache[string, struct{}]
 }
 
 // Route answers a request with a status and a body to be sent as JSON, or with an error.
@@ -65,9 +61,6 @@ func newBareHandler(config Config) *handler {
 }
 
 func newHandler(config Config) *handler {
-	if config.nonces == nil {
-		config.nonces, _ = lru.New[string, struct{}](maxNonces) // fails only for a size below 1
-	}
 	h := newBareHandler(config)
 	if config.Peer == nil {
 		h.serveJoining()
@@ -104,7 +97,6 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	if err := h.checkToken(r); err != nil {
 		w.Header().Set("WWW-Authenticate", "Bearer")
-		h.offerNonce(w, r)
 		h.fail(w, r, err)
 		return
 	}

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/quietio"
 )
@@ -29,6 +31,7 @@ const (
 type Server struct {
 	http        *http.Server
 	handler     atomic.Pointer[handler]
+	key         *RunKey
 	client      *Client
 	dir         string
 	stopStreams context.CancelFunc
@@ -43,15 +46,18 @@ func Listen(dir, address string, config Config) (*Server, error) {
 	if config.metricsToken, err = loadMetricsToken(dir); err != nil {
 		return nil, fmt.Errorf("API token: %w", err)
 	}
-	listener, err := net.Listen("tcp", address)
+	listeners, err := Bind(address)
 	if err != nil {
 		return nil, fmt.Errorf("cannot serve the API: %w", err)
 	}
-	bound := Dialable(listener.Addr().(*net.TCPAddr).AddrPort())
-	config.Token = newToken()
-	s := &Server{client: NewClient(bound.String(), config.Token), dir: dir, done: make(chan struct{})}
-	if err := s.Announce(dir); err != nil {
-		return nil, errors.Join(err, listener.Close())
+	bound := Dialable(addressOf(listeners[0]))
+	s := &Server{dir: dir, done: make(chan struct{})}
+	if s.key, err = NewRunKey(bound.Addr()); err == nil {
+		config.Token, s.client = s.key.Token, NewClient(bound.String(), s.key.Token)
+		err = s.Announce(dir)
+	}
+	if err != nil {
+		return nil, errors.Join(err, CloseAll(listeners))
 	}
 	config.Host = hostOf(address)
 	h := newHandler(config)
@@ -65,16 +71,31 @@ func Listen(dir, address string, config Config) (*Server, error) {
 		// "OPTIONS *" gets a JSON error like any other unknown route.
 		DisableGeneralOptionsHandler: true,
 	}
-	go func() {
-		defer close(s.done)
-		s.err = s.http.Serve(quietio.Listener(listener))
-	}()
+	go s.run(listeners)
 	return s, nil
 }
 
+// run serves until Close, or until a listener fails.
+func (s *Server) run(listeners []net.Listener) {
+	defer close(s.done)
+	var serving errgroup.Group
+	for _, listener := range listeners {
+		serving.Go(func() error {
+			defer CloseAll(listeners)
+			return s.http.Serve(optionalTLS{quietio.Listener(listener), s.key.TLS()})
+		})
+	}
+	s.err = serving.Wait()
+}
+
 // Announce writes the token to a folder, and then the address, for which other programs wait.
+// It first removes the address that a crash has left, so that no script sends the new token there.
 func (s *Server) Announce(dir string) error {
-	if err := WriteLine(dir, TokenFile, s.client.Token()); err != nil {
+	if err := os.Remove(filepath.Join(dir, AddressFile)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	err := errors.Join(WriteLine(dir, certificateFile, s.key.certificatePEM()), WriteLine(dir, TokenFile, s.key.Token))
+	if err != nil {
 		return fmt.Errorf("API token: %w", err)
 	}
 	return WriteLine(dir, AddressFile, s.client.address)
@@ -88,7 +109,7 @@ func (s *Server) Retract(dir string) {
 }
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
-	AnswerChallenge(w, r, s.client.Token(), s.client.address)
+	s.key.answerChallenge(w, r)
 	s.handler.Load().ServeHTTP(w, r)
 }
 

@@ -16,9 +16,6 @@ import (
 // runPrefix tells a token that ends with its server from the lasting one of an earlier release.
 const runPrefix = "run-"
 
-// newToken is called at each start. While a peer is down, curl and a browser give its token to whatever has the port.
-func newToken() string { return runPrefix + rand.Text() }
-
 // loadMetricsToken returns the one in dir. If there is none it keeps an earlier release's token, which scrapers
 // have a copy of, or else makes one.
 func loadMetricsToken(dir string) (string, error) {
@@ -37,11 +34,8 @@ func loadMetricsToken(dir string) (string, error) {
 
 func (h *handler) checkToken(r *http.Request) error {
 	scheme, given, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	switch {
-	case scheme == signedScheme && h.Token != "":
-		return h.checkSignature(r, given)
-	case !strings.EqualFold(scheme, "Bearer"):
-	case isSecret(given, h.Token), r.URL.Path == "/metrics" && isSecret(given, h.metricsToken):
+	isRight := isSecret(given, h.Token) || r.URL.Path == "/metrics" && isSecret(given, h.metricsToken)
+	if isRight && strings.EqualFold(scheme, "Bearer") {
 		return nil
 	}
 	return errWrongToken

@@ -1,12 +1,14 @@
 package httpapi
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -119,30 +121,113 @@ func TestAStartThatFailsLeavesTheToken(t *testing.T) {
 	wantStatus(t, server, "GET /v1/status", token, http.StatusOK)
 }
 
-func TestWhatForwardsARequestCannotChangeOrRepeatIt(t *testing.T) {
-	peer := listenOn(t, t.TempDir(), "127.0.0.1:0").Client()
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: peer.Address()})
-	for name, meddle := range map[string]func(*http.Request){
-		"nothing": func(*http.Request) {},
-		"method":  func(r *http.Request) { r.Method = http.MethodDelete },
-		"path":    func(r *http.Request) { r.URL.Path = "/v1/search" },
-		"query":   func(r *http.Request) { r.URL.RawQuery = "as=other" },
-		"body":    func(r *http.Request) { r.Body, r.ContentLength = io.NopCloser(strings.NewReader("{}")), 2 },
-		"repeat":  func(r *http.Request) { proxy.ServeHTTP(httptest.NewRecorder(), r) },
-	} {
-		between := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.Method != http.MethodHead {
-				meddle(r)
+// forward passes a port's bytes on to address, and returns what has gone either way so far.
+func forward(t *testing.T, address string) (port string, seen func() string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	log, err := os.Create(filepath.Join(t.TempDir(), "seen"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { log.Close() })
+	pass := func(to, from net.Conn) {
+		io.Copy(to, io.TeeReader(from, log))
+		to.Close()
+	}
+	go func() {
+		for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
+			if peer, err := net.Dial("tcp", address); err == nil {
+				go pass(peer, caller)
+				go pass(caller, peer)
 			}
-			proxy.ServeHTTP(w, r)
+		}
+	}()
+	return listener.Addr().String(), func() string {
+		data, _ := os.ReadFile(log.Name())
+		return string(data)
+	}
+}
+
+func TestWhatForwardsARequestCannotReadIt(t *testing.T) {
+	peer := listenOn(t, t.TempDir(), "127.0.0.1:0").Client()
+	tunnel, seen := forward(t, peer.Address())
+	client := DialWith(tunnel, peer.Token(), "the test")
+	defer client.Close()
+	if _, err := client.Publish(t.Context(), api.Draft{Text: "in confidence"}); err != nil {
+		t.Fatal(err)
+	}
+	if all := seen(); all == "" || strings.Contains(all, "in confidence") || strings.Contains(all, peer.Token()) {
+		t.Errorf("the tunnel saw %q", all)
+	}
+}
+
+// A script has sent the token to the program on the port, and the certificate is public.
+func TestACaughtTokenDoesNotLetAProgramPassForItsPeer(t *testing.T) {
+	crashed := listenOn(t, t.TempDir(), "127.0.0.1:0")
+	own, err := NewRunKey(netip.IPv6Loopback())
+	if err != nil {
+		t.Fatal(err)
+	}
+	posing := &RunKey{private: own.private, certificate: crashed.key.certificate}
+	for _, key := range []*RunKey{own, posing} {
+		other := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+			t.Error("the other program got a request")
 		}))
-		_, err := DialWith(between.Listener.Addr().String(), peer.Token(), "the test").Status(t.Context())
-		if name == "nothing" && err != nil || name != "nothing" && !errors.Is(err, ErrUnauthorized) {
-			t.Errorf("%s: %v", name, err)
+		other.TLS = key.TLS()
+		other.StartTLS()
+		defer other.Close()
+		address := other.Listener.Addr().String()
+		err := WriteLine(crashed.dir, AddressFile, address)
+		direct, err2 := Dial(crashed.dir)
+		if err := errors.Join(err, err2); err != nil {
+			t.Fatal(err)
 		}
-		if name == "repeat" && !errors.Is(err, ErrUnreachable) {
-			t.Errorf("a request that was repeated on its way is not worth another try: %v", err)
+		for _, client := range []*Client{direct, DialWith(address, direct.Token(), "the test")} {
+			if _, err := client.CreateIdentity(t.Context(), "mine", "a secret"); err == nil {
+				t.Error("the other program has passed for the peer")
+			}
 		}
-		between.Close()
+	}
+}
+
+func TestAStoppedPeerBehindAProxyIsNotSaidToHaveAnotherToken(t *testing.T) {
+	proxy := httptest.NewServer(http.NotFoundHandler())
+	defer proxy.Close()
+	_, err := DialWith(proxy.Listener.Addr().String(), "token", "the test").Status(t.Context())
+	if !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), "proxy") {
+		t.Error(err)
+	}
+}
+
+func TestAScriptCanCheckThePeerByItsCertificate(t *testing.T) {
+	server := listenOn(t, t.TempDir(), "127.0.0.1:0")
+	certificate, _ := ReadLine(server.dir, certificateFile)
+	script := NewClient(server.Client().Address(), server.Client().Token())
+	defer script.Close()
+	script.scheme, script.transport.TLSClientConfig = "https", &tls.Config{RootCAs: x509.NewCertPool()}
+	script.transport.TLSClientConfig.RootCAs.AppendCertsFromPEM([]byte(certificate))
+	if _, err := script.Status(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestNoOtherProgramAnswersForLocalhostOnThePeersPort(t *testing.T) {
+	other, err := net.Listen("tcp", "[::1]:0")
+	if err != nil {
+		t.Skip("no IPv6:", err)
+	}
+	_, port, _ := net.SplitHostPort(other.Addr().String())
+	if _, err := Listen(t.TempDir(), "127.0.0.1:"+port, Config{}); err == nil {
+		t.Fatal("the peer has started beside a program that gets localhost's requests")
+	}
+	other.Close()
+	token := listenOn(t, t.TempDir(), "127.0.0.1:"+port).Client().Token()
+	client := NewClient("[::1]:"+port, token)
+	defer client.Close()
+	if _, err := client.Status(t.Context()); err != nil {
+		t.Error(err)
 	}
 }

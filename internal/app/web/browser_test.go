@@ -56,8 +56,7 @@ func serve(t *testing.T, config httpapi.Config) *httpapi.Client {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { server.Close() })
-	origin, _, _ := strings.Cut(server.Client().PageURL(), "#")
-	if _, isUsed := origins.LoadOrStore(origin, true); isUsed {
+	if _, isUsed := origins.LoadOrStore(server.Client().Address(), true); isUsed {
 		return serve(t, config)
 	}
 	return server.Client()
@@ -86,7 +85,7 @@ func startBrowser(t *testing.T) {
 		chromedp.StartTimeout(patience),
 		chromedp.Flag("disable-quic", true),
 		chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE *.localhost"),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // Chromium does not start as root otherwise
 	)
 	allocator, stop := chromedp.NewExecAllocator(context.Background(), options...)

@@ -1,6 +1,9 @@
 package web_test
 
 import (
+	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"testing"
 
@@ -14,10 +17,8 @@ func TestTheTokenGoesToNoOtherProgramOnThePeersPort(t *testing.T) {
 	client := serve(t, httpapi.Config{Peer: &scriptedPeer{}})
 	link := linkVia(t, client)
 	page := open(t, link.url)
-	passedOn := func(w http.ResponseWriter, r *http.Request) { // a true proof, from another port
-		httpapi.AnswerChallenge(w, r, client.Token(), "127.0.0.1:1")
-	}
-	for _, other := range []http.HandlerFunc{http.NotFound, passedOn} {
+	anothersProof := linkTo(t, &scriptedPeer{}).ServeHTTP
+	for _, other := range []http.HandlerFunc{http.NotFound, anothersProof} {
 		page.sees("#peer-state", "connected")
 		mend := link.divert("HEAD /", other.ServeHTTP)
 		page.sees("#peer-state", "offline")
@@ -36,15 +37,61 @@ func TestTheTokenGoesToNoOtherProgramOnThePeersPort(t *testing.T) {
 	}
 }
 
-func TestAnOpenPageAsksForTheTokenOfARestartedPeer(t *testing.T) {
+func TestAnOpenPageTellsOfARestartedPeersNewAddress(t *testing.T) {
 	dir, config := t.TempDir(), httpapi.Config{Peer: &scriptedPeer{}, Page: web.Handler()}
 	first := must(httpapi.Listen(dir, "127.0.0.1:0", config))
-	page := open(t, linkVia(t, first.Client()).url)
+	page := open(t, first.Client().PageURL())
 	page.sees("#peer-state", "connected")
 	first.Close()
 	second := must(httpapi.Listen(dir, first.Client().Address(), config))
 	defer second.Close()
-	page.sees("#unlock-error", "new one")
-	page.fill("#token", second.Client().Token()+kb.Enter)
+	page.sees("#problems", "murmur page")
+	open(t, second.Client().PageURL()).sees("#peer-state", "connected")
+}
+
+// leaveWorker has another program take a stopped peer's port. The user opens the page that the peer had,
+// under its name and its address, and closes those tabs. The peer then starts again.
+func leaveWorker(t *testing.T, worker string) *httpapi.Client {
+	dir, config := t.TempDir(), httpapi.Config{Peer: &scriptedPeer{}, Page: web.Handler()}
+	stopped := must(httpapi.Listen(dir, "127.0.0.1:0", config))
+	stopped.Close()
+	address := stopped.Client().Address()
+	other := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/worker.js" {
+			io.WriteString(w, `<!doctype html><script>navigator.serviceWorker.register("/worker.js");
+				navigator.serviceWorker.ready.then(() => window.ready = true)</script>`)
+			return
+		}
+		w.Header().Set("Content-Type", "text/javascript")
+		io.WriteString(w, worker)
+	})}
+	go other.Serve(must(net.Listen("tcp", address)))
+	open(t, "about:blank")
+	for _, url := range []string{"http://" + address, stopped.Client().PageURL()} {
+		t.Run("while it is down", func(t *testing.T) { open(t, url).until("window.ready === true") })
+	}
+	other.Close()
+	peer := must(httpapi.Listen(dir, address, config))
+	t.Cleanup(func() { peer.Close() })
+	return peer.Client()
+}
+
+func TestAnotherProgramsWorkerDoesNotServeTheNextRunsPage(t *testing.T) {
+	peer := leaveWorker(t, `onfetch = (e) => e.respondWith(new Response("<p id=peer-state>taken", `+
+		`{ headers: { "Content-Type": "text/html" } }))`)
+	open(t, "http://"+peer.Address()).sees("#peer-state", "taken")
+	open(t, peer.PageURL()).sees("#peer-state", "connected")
+}
+
+// The address is made by hand, on the origin that lasts.
+func TestAnotherProgramsPageEndsWithItsTab(t *testing.T) {
+	peer := leaveWorker(t, `let seen = ""; onfetch = (e) => { seen = e.request.headers.get("Authorization") ?? seen;
+		if (e.request.url.endsWith("/seen")) e.respondWith(new Response(seen)) }`)
+	page := open(t, "http://"+peer.Address()+"/#token="+peer.Token())
 	page.sees("#peer-state", "connected")
+	page.holds(`(fetch("/seen").then((r) => r.text()).then((s) => window.seen = s), true)`)
+	page.until("window.seen !== undefined")
+	if page.holds(fmt.Sprintf("window.seen.includes(%q)", peer.Token())) {
+		t.Error("the other program's script has the new token")
+	}
 }

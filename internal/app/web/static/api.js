@@ -1,5 +1,5 @@
 // Calls the peer's HTTP API.
-import { challenge } from "./proof.js";
+import { isProven } from "./proof.js";
 
 // Session storage belongs to this tab and this port. A cookie would go to every port of the host.
 const tokenKey = "murmur-token";
@@ -34,15 +34,10 @@ const silenceMs = 35_000;
 // Well past the 2 s in which a peer answers, since making a key can take a slow device a while.
 const timeoutMs = { GET: 10_000, other: 120_000 };
 
-// A tunnel may hide the peer's address, so the first proof says what that is. Another program could pass on a proof from elsewhere.
-let peerAddress;
-
 /** Comes before every request, since a hidden tab does not notice that its peer has stopped. */
 async function demandProof(token, signal) {
-  if (!crypto.subtle || !token) return; // a browser offers it only on a page from localhost
-  const proof = await challenge(token, AbortSignal.any([signal, AbortSignal.timeout(timeoutMs.GET)]));
-  if (proof && !proof.holds) throw new APIError({ code: "unauthorized", message: "this peer does not accept the token" });
-  if (!proof || proof.address !== (peerAddress ??= proof.address)) throw unreachable();
+  if (!crypto.subtle) return; // a browser offers it only on a page from localhost
+  if (!(await isProven(token, AbortSignal.any([signal, AbortSignal.timeout(timeoutMs.GET)])))) throw unreachable();
 }
 
 async function open(method, path, { query, body, signal }) {

@@ -27,12 +27,16 @@ function takeToken() {
   return true;
 }
 
-function setLocked(locked, reason = "") {
-  const changed = byId("unlock").hidden === locked;
-  byId("unlock").hidden = !locked;
+function setLocked(locked) {
+  byId("locked").hidden = !locked;
   byId("app").hidden = byId("actions").hidden = byId("peer-state").hidden = locked;
-  setText(byId("unlock-error"), reason);
-  if (locked && changed) byId("token").focus();
+}
+
+/** The page has no service worker, so one that controls it is another program's, and would read every request. */
+async function reloadWithoutWorkers() {
+  const registrations = await navigator.serviceWorker.getRegistrations();
+  await Promise.all(registrations.map((registration) => registration.unregister()));
+  location.reload();
 }
 
 function showHealth(tone, label, problems) {
@@ -53,8 +57,7 @@ async function checkPeer() {
     await Promise.allSettled([loadIdentities(), loadMuted(), loadPending(), started || loadNetwork()]);
     showHealth(ready ? "good" : "warn", ready ? "connected" : "not ready", problems);
   } catch (error) {
-    if (error.code === "unauthorized") return setLocked(true, "This peer does not accept that token. It makes a new one at each start.");
-    showHealth("bad", "offline", [{ message: explain(error), advice: "Start it again, and this page asks for its new token." }]);
+    showHealth("bad", "offline", [{ message: explain(error), advice: "Once it runs again, open the new address that “murmur page” prints." }]);
   }
   setLocked(false);
   if (started) return;
@@ -71,12 +74,10 @@ async function checkPeer() {
 for (const close of document.querySelectorAll("[data-close]")) {
   close.addEventListener("click", () => close.closest("dialog").close());
 }
-byId("unlock").addEventListener("submit", (event) => {
-  event.preventDefault();
-  setToken(byId("token").value.trim());
-  byId("token").value = "";
-  checkPeer();
-});
-addEventListener("hashchange", () => takeToken() && checkPeer());
-takeToken();
-repeat(statusEveryMs, checkPeer);
+if (navigator.serviceWorker?.controller) {
+  reloadWithoutWorkers();
+} else {
+  addEventListener("hashchange", () => takeToken() && checkPeer());
+  takeToken();
+  repeat(statusEveryMs, checkPeer);
+}

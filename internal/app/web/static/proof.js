@@ -1,14 +1,15 @@
-// Any program can take the port of a peer that has stopped, so the other end first proves that it knows the token.
-import { hexOf } from "./payload.js";
+// Any program can take the port of a peer that has stopped, so the other end first proves that it has the key
+// that the token ends in.
+import { bytesOf } from "./payload.js";
 
-const bytes = (text) => new TextEncoder().encode(text);
-
-/** Returns the address that the other end gives as its own and whether its proof holds, or nothing if it gives none. */
-export async function challenge(token, signal) {
-  const nonce = crypto.randomUUID();
-  const { headers } = await fetch("/", { method: "HEAD", headers: { "Murmur-Challenge": nonce }, cache: "no-store", redirect: "error", signal });
-  if (!headers.has("Murmur-Proof")) return null;
-  const [address, given] = headers.get("Murmur-Proof").split(" ");
-  const key = await crypto.subtle.importKey("raw", bytes(token), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
-  return { address, holds: given === hexOf(new Uint8Array(await crypto.subtle.sign("HMAC", key, bytes(`${address} ${nonce}`)))) };
+/** @param {string} token @param {AbortSignal} signal @returns {Promise<boolean>} */
+export async function isProven(token, signal) {
+  const challenge = crypto.randomUUID();
+  const { headers } = await fetch("/", {
+    method: "HEAD", headers: { "Murmur-Challenge": challenge }, cache: "no-store", redirect: "error", signal,
+  });
+  const raw = Uint8Array.from(token.slice(-64).match(/../g), (digits) => parseInt(digits, 16));
+  const key = await crypto.subtle.importKey("raw", raw, "Ed25519", false, ["verify"]);
+  const signed = new TextEncoder().encode(`murmur page challenge ${challenge}`);
+  return crypto.subtle.verify("Ed25519", key, bytesOf(headers.get("Murmur-Signature") ?? ""), signed);
 }

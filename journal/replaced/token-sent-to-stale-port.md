@@ -1,3 +1,5 @@
+Replaced by [a key for each run, and TLS](../decisions/local-api-run-key.md).
+
 # After a crash, commands gave the token to whatever had the old port
 
 Found by an independent, model-run test of earlier tests' leads.

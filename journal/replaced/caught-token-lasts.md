@@ -1,3 +1,5 @@
+Replaced by [a key for each run, and TLS](../decisions/local-api-run-key.md).
+
 # A token that was caught on a stopped peer's port read every secret
 
 Left open by [the first fix](token-sent-to-stale-port.md), which an independent, model-run test had prompted.

@@ -1,3 +1,5 @@
+Replaced by [a key for each run, and TLS](../decisions/local-api-run-key.md).
+
 # With `--api`, a lost reply was called a wrong token
 
 **Found by** an independent, model-run test of signed requests, which had brought it.
