@@ -65,7 +65,7 @@ func TestTheTokenGoesOnlyToThePeerThatWroteIt(t *testing.T) {
 	}
 
 	other := eavesdrop(t, agreeable)
-	newUser(t, sharedPeers(t)[2].Dir).run(1, "token", "status", "--api", other.Listener.Addr().String())
+	newUser(t, sharedPeers(t)[2].Dir).run(3, "another program", "status", "--api", other.Listener.Addr().String())
 	if other.overheard(peer.Token()) {
 		t.Error("--api gave the folder's token to another program")
 	}

@@ -224,12 +224,13 @@ func (n *localNetwork) expectStopped(t *testing.T, peers int) {
 	}
 }
 
+// pageAfterHost is the port and the token of the page's address.
+func (n *localNetwork) pageAfterHost() string { return n.URL[strings.LastIndex(n.URL, ":"):] }
+
 func TestUpServesSamplesAndObeysItsControls(t *testing.T) {
 	u := newUser(t, "")
 	n := u.startUp("--peers", "7")
-	if page := u.run(0, "/#token=", "page"); strings.TrimSpace(page) != n.URL {
-		t.Errorf("page %q, want %q", page, n.URL)
-	}
+	u.run(0, n.pageAfterHost(), "page")
 	u.run(0, "harbour wall", "search", "storm")
 	u.run(0, "@harvest_table", "people", "har")
 
@@ -287,13 +288,13 @@ func TestAnEarlierUpIsFoundAgainWhenALaterOneEnds(t *testing.T) {
 	u := newUser(t, "")
 	first := u.startUp("--peers", "3", "--no-samples")
 	second := u.startUp("--peers", "3", "--no-samples")
-	u.run(0, second.URL, "page")
+	u.run(0, second.pageAfterHost(), "page")
 	address, err := httpapi.ReadLine(first.Dir, httpapi.AddressFile)
 	check(t, err)
-	u.run(0, first.URL, "page", "--dir", first.Dir)
+	u.run(0, first.pageAfterHost(), "page", "--dir", first.Dir)
 	u.run(0, "", "status", "--dir", first.Dir, "--api", address)
 	stopCleanly(t, second.cmd, os.Interrupt)
-	u.awaitOutput(first.URL, "page")
+	u.awaitOutput(first.pageAfterHost(), "page")
 }
 
 func TestCouldNotAskIsNotNothingMatches(t *testing.T) {

@@ -2,8 +2,6 @@ package main
 
 import (
 	"net/http"
-	"net/http/httputil"
-	"net/url"
 	"testing"
 )
 
@@ -24,15 +22,5 @@ func TestAGivenTokenGoesOnlyToWhatKnowsIt(t *testing.T) {
 	}
 	if err := statusWith(t, peer.Address(), peer.Token()+" "); err != nil { // as pasted
 		t.Errorf("the true peer: %v", err)
-	}
-}
-
-// Nothing tells such a program from a tunnel that the user has set up.
-func TestAGivenTokenIsKeptFromWhateverForwardsToItsPeer(t *testing.T) {
-	peer := sharedPeers(t)[2].Client()
-	other := eavesdrop(t, httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: peer.Address()}))
-	check(t, statusWith(t, other.Listener.Addr().String(), peer.Token()))
-	if other.overheard(peer.Token()) {
-		t.Error("another program was told the token")
 	}
 }

@@ -12,16 +12,15 @@ import (
 	"github.com/murmur-search/murmur/internal/app/httpapi"
 )
 
-func TestTheTokenIsAskedForAndLeavesTheAddress(t *testing.T) {
+func TestTheTokenIsNotAskedForAndLeavesTheAddress(t *testing.T) {
 	client := serve(t, httpapi.Config{Peer: &scriptedPeer{}})
 	page := open(t, "http://"+client.Address())
-	page.fill("#token", "wrong"+kb.Enter)
-	page.sees("#unlock-error", "does not accept")
-	page.fill("#token", client.Token()+kb.Enter)
-	page.sees("#problems", "The clock is wrong.")
-	page.counts("#network", 0)
+	page.sees("#locked", "murmur page")
+	page.counts("#locked input", 0)
 
 	page = open(t, client.PageURL())
+	page.sees("#problems", "The clock is wrong.")
+	page.counts("#network", 0)
 	page.focusIsOn("#query")
 	page.until(`location.hash === "" && document.cookie === "" && localStorage.length === 0`)
 	page.do(chromedp.Reload())
