@@ -81,7 +81,7 @@ func (s *Server) run(listeners []net.Listener) {
 	var serving errgroup.Group
 	for _, listener := range listeners {
 		serving.Go(func() error {
-			defer CloseAll(listeners)
+			defer func() { _ = CloseAll(listeners) }() // ends the others; Serve closes its own
 			return s.http.Serve(optionalTLS{quietio.Listener(listener), s.key.TLS()})
 		})
 	}

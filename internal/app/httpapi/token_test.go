@@ -134,7 +134,7 @@ func forward(t *testing.T, address string) (port string, seen func() string) {
 	}
 	t.Cleanup(func() { log.Close() })
 	pass := func(to, from net.Conn) {
-		io.Copy(to, io.TeeReader(from, log))
+		_, _ = io.Copy(to, io.TeeReader(from, log))
 		to.Close()
 	}
 	go func() {

@@ -58,14 +58,15 @@ func leaveWorker(t *testing.T, worker string) *httpapi.Client {
 	address := stopped.Client().Address()
 	other := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/worker.js" {
-			io.WriteString(w, `<!doctype html><script>navigator.serviceWorker.register("/worker.js");
+			_, _ = io.WriteString(w, `<!doctype html><script>navigator.serviceWorker.register("/worker.js");
 				navigator.serviceWorker.ready.then(() => window.ready = true)</script>`)
 			return
 		}
 		w.Header().Set("Content-Type", "text/javascript")
-		io.WriteString(w, worker)
+		_, _ = io.WriteString(w, worker)
 	})}
-	go other.Serve(must(net.Listen("tcp", address)))
+	port := must(net.Listen("tcp", address))
+	go func() { _ = other.Serve(port) }()
 	open(t, "about:blank")
 	for _, url := range []string{"http://" + address, stopped.Client().PageURL()} {
 		t.Run("while it is down", func(t *testing.T) { open(t, url).until("window.ready === true") })
