@@ -1,5 +1,5 @@
 // Package copymark tells a peer's folder from a copy of it. Nothing in a store can, since a copy has all of that.
-// So each start makes an empty file, and notes in the store when the system says that it was made. No copy keeps that.
+// So each start makes an empty file, and notes in the store how the system identifies it. No copy can set that.
 package copymark
 
 import (
@@ -10,9 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
-
-	"github.com/djherbis/times"
 
 	"github.com/murmur-search/murmur/internal/disk/metakey"
 	"github.com/murmur-search/murmur/internal/disk/store"
@@ -55,6 +52,8 @@ func Put(dir string, st store.Store) error {
 		return err
 	}
 	for _, other := range older {
+		// A backup may hold a hard link to it, which is the very file.
+		_ = os.Truncate(filepath.Join(dir, other), 1) // a full disk must not keep it from going
 		err = errors.Join(err, os.Remove(filepath.Join(dir, other)))
 	}
 	return err
@@ -84,9 +83,13 @@ func isOriginal(dir string, st store.Store) (bool, error) {
 	if err != nil || isNew || mark == "" {
 		return isNew, err
 	}
-	name, _, _ := strings.Cut(mark, " ")
-	found, err := describe(dir, name)
-	if errors.Is(err, fs.ErrNotExist) {
+	name, rest, _ := strings.Cut(mark, " ")
+	look := describe
+	if !strings.Contains(rest, " ") {
+		look = describeByBirth
+	}
+	found, err := look(dir, name)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		return false, nil
 	}
 	return found == mark, err
@@ -98,6 +101,7 @@ func create(dir, name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	_ = f.Chmod(0o644) // for the peer's user, if root has marked its folder; some file systems have no modes
 	if err := errors.Join(f.Sync(), f.Close(), store.SyncDir(dir)); err != nil {
 		return "", err
 	}
@@ -105,21 +109,15 @@ func create(dir, name string) (string, error) {
 }
 
 func describe(dir, name string) (string, error) {
-	file, err := times.Stat(filepath.Join(dir, name))
+	file, err := os.Open(filepath.Join(dir, name))
 	if err != nil {
 		return "", err
 	}
-	return fmt.Sprint(name, " ", madeAt(file).UnixNano()), nil
-}
-
-// madeAt prefers the time of birth, which a change of owner or mode leaves alone.
-func madeAt(file times.Timespec) time.Time {
-	switch {
-	case file.HasBirthTime():
-		return file.BirthTime()
-	case file.HasChangeTime():
-		return file.ChangeTime()
-	default:
-		return file.ModTime()
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return "", err
 	}
+	identity, err := identify(file)
+	return fmt.Sprint(name, " ", info.Size(), " ", identity), err
 }

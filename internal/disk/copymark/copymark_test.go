@@ -58,6 +58,13 @@ func TestOnlyACopyIsTakenForOne(t *testing.T) {
 			time.Sleep(50 * time.Millisecond) // files' times are coarse
 			return other, os.CopyFS(other, os.DirFS(dir))
 		}, true},
+		"a backup that has kept its mark's every time": {func(dir, other string) (string, error) {
+			marks, _ := filepath.Glob(filepath.Join(dir, "mark-*"))
+			link := filepath.Join(other, filepath.Base(marks[0]))
+			err := errors.Join(os.CopyFS(other, os.DirFS(dir)), os.Remove(link), os.Link(marks[0], link))
+			start(t, dir)
+			return other, err
+		}, true},
 		"an earlier run's store, put back in place": {func(dir, _ string) (string, error) {
 			path := filepath.Join(dir, "store.db")
 			backup, err := os.ReadFile(path)

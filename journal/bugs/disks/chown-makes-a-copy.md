@@ -9,4 +9,4 @@ Open. Found by an independent, model-run test of the operator's tools.
 **Why it stays.** The change time is the only thing that such a system keeps and no copy can bring back. `cp -a`, `tar` and `rsync -a` restore the other times, and a restore in place can reuse the inode.
 Going by those would lose posts with no flag after a restore, to spare a flag after a `chown`. The log now says when a folder is taken for a copy, and the manual names the case.
 
-**Test.** `TestKnownBugWithoutTimesOfBirthChownMakesACopy` hides the time of birth, and is expected to fail.
+**Test.** `TestKnownBugWithoutGenerationsChownMakesACopy` is expected to fail. Linux now [goes by an inode's generation](../../decisions/mark-by-inode.md), so the case is a file system that shows none.
