@@ -42,7 +42,7 @@ func marked(t *testing.T) (dir string, st store.Store, isCopy func() bool) {
 }
 
 func TestASnapshotOnAnotherDriveIsACopy(t *testing.T) {
-	defer func(real string) { blockDevices = real }(blockDevices)
+	defer func(was string) { blockDevices = was }(blockDevices)
 	blockDevices = t.TempDir()
 	var stat unix.Stat_t
 	drive := t.TempDir()
