@@ -483,8 +483,6 @@ paths:
                   public: {type: boolean}
                   muted: {type: array, items: {type: string}, description: The keys that go on the list}
                   unmuted: {type: array, items: {type: string}, description: The keys that come off}
-                  note: {type: string, description: "For a withdrawal by an app that holds the key: an id that it deletes first, to tell its other devices"}
-                  withdrawn: {type: string, format: date-time, description: "For a publishing by such an app: the time of the last withdrawal, if any"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/mute-list-changes/{id}:
@@ -733,7 +731,7 @@ components:
         signatures: {type: array, items: {type: string, format: byte}, description: "The caller adds an Ed25519 signature of each message, in order."}
         request_id: {type: string}
         base: {type: integer, minimum: 0, description: The version whose other fields a profile keeps. The write gets a 409 if that is no longer the newest.}
-        mute_list_change: {type: string, description: "The id of a change of a list of mutes, which the app may add. The write gets a 409 if that has been stopped."}
+        mute_list_change: {type: string, description: "The id of a change of a list of mutes, which the app adds to each of that change's writes. The write gets a 409 if that has been stopped."}
 
     Outcome:
       type: object
@@ -810,6 +808,16 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         listed: {$ref: "#/components/schemas/Count"}
         state: {type: string, enum: [saved, pending]}
+        writes:
+          type: array
+          description: For an app that holds the key. It prepares, signs and submits each with mute_list_change, and then asks again.
+          items:
+            type: object
+            required: [key]
+            properties:
+              key: {$ref: "#/components/schemas/Key"}
+              post: {$ref: "#/components/schemas/Draft"}
+              delete: {$ref: "#/components/schemas/PostID"}
 
     Mute:
       type: object

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -135,7 +136,7 @@ func (s *signing) postsUntil(ctx context.Context, until time.Time, begun map[str
 	if err != nil {
 		return nil, err
 	}
-	query := "from:" + s.key
+	query := fmt.Sprintf("(from:%s OR (from:%[1]s %s))", s.key, MuteListLabel)
 	if !until.IsZero() {
 		query += " until:" + until.UTC().Format(time.RFC3339Nano)
 	}

@@ -2,21 +2,14 @@ package api
 
 import (
 	"context"
-	"slices"
-	"strings"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
-// A published list of mutes is all of its publisher's posts that have MuteListLabel and no text.
-// Each has some keys as its payload.
+// A published list of mutes is its publisher's set with MuteListLabel. Package keyset has its rules.
 const (
-	MuteListLabel  = "has:mutes"
+	MuteListLabel  = posting.MutesLabel
 	MaxListedMutes = 4096
-
-	keysPerPart = posting.MaxPayload / len(posting.Key{})
-	// maxParts leaves room for a list and its successor.
-	maxParts = 2 * MaxListedMutes / keysPerPart
 )
 
 // Muting is how identities choose whom their searches leave out. Each as is a local identity, or any key.
@@ -33,7 +26,7 @@ type Muting interface {
 	// BeginMuteListChange fixes the keys of such a change, and stops the identity's earlier one. It publishes nothing.
 	BeginMuteListChange(ctx context.Context, as string, public bool) (*MuteListChange, error)
 	// MakeMuteListChange may meet a RateLimitError, and a repeat goes on from there. It fails with ErrConflict once
-	// a later change has begun, or the peer has restarted.
+	// a later change has begun, the list has been withdrawn, or the peer has restarted.
 	MakeMuteListChange(ctx context.Context, change *MuteListChange) (MuteListReceipt, error)
 
 	// SetMuted and Muted are for the default identity's own mutes.
@@ -53,92 +46,33 @@ type MuteList struct {
 	Keys []string `json:"keys"`
 }
 
-// MuteListReceipt says how many keys the list of Key now has. It is Pending while any of its writes is.
+// MuteListChange is one publishing or withdrawal of the list of Key. A peer lets only an identity's latest write.
+type MuteListChange struct {
+	ID     string `json:"id"`
+	Key    string `json:"key"`
+	Public bool   `json:"public"`
+	// Muted go on the list, and Unmuted come off. Its other keys stay, unless it is withdrawn.
+	Muted   []string `json:"muted,omitempty"`
+	Unmuted []string `json:"unmuted,omitempty"`
+}
+
+// MuteListReceipt says how many keys the list of Key has after a change. It is Pending while any of its writes is.
 type MuteListReceipt struct {
 	Key    string `json:"key"`
 	Listed int    `json:"listed"`
 	State  State  `json:"state"`
+	// Writes come next, if the peer lacks the key's secret. The app makes them, with the change's ID in each Prepared,
+	// and then asks for the change again.
+	Writes []Write `json:"writes,omitempty"`
 }
 
-// MuteListPart is one post of a list.
-type MuteListPart struct {
-	ID   string
-	Keys []posting.Key
-	// batch names the part that put its keys on the list, which is another if it is a copy.
-	batch  string
-	isCopy bool
-	// pending says that it is still in this peer's outbox, and unseen that it was found only there.
-	pending, unseen bool
-	// leaving says that its delete is in that outbox, and void that a withdrawal or purge has come after it.
-	leaving, void bool
-}
-
-func (p MuteListPart) isPending() bool                   { return p.pending }
-func (p MuteListPart) isLeaving() bool                   { return p.leaving }
-func (p MuteListPart) is(other MuteListPart) bool        { return p.ID == other.ID }
-func (p MuteListPart) isAmong(parts []MuteListPart) bool { return slices.ContainsFunc(parts, p.is) }
-
-func (p MuteListPart) draft() Draft {
-	draft := Draft{Labels: []string{MuteListLabel}}
-	if p.isCopy {
-		draft.Labels = append(draft.Labels, p.batch)
+// PublishMutesBy is PublishMutes, made of the other methods.
+func PublishMutesBy(ctx context.Context, peer Muting, as string, public bool) (MuteListReceipt, error) {
+	change, err := peer.BeginMuteListChange(ctx, as, public)
+	if err != nil {
+		return MuteListReceipt{}, err
 	}
-	for _, key := range p.Keys {
-		draft.Payload = append(draft.Payload, key[:]...)
-	}
-	return draft
-}
-
-// IsMuteListPart reports whether a post belongs to its author's list.
-func IsMuteListPart(text string, labels []string) bool {
-	return text == "" && slices.Contains(labels, MuteListLabel)
-}
-
-// IsMuteListCopy reports whether a part with these labels only keeps keys that another has put on the list.
-func IsMuteListCopy(labels []string) bool { return slices.ContainsFunc(labels, namesBatch) }
-
-// MuteListBatchOf names the batch of the part that a write posts or deletes.
-func MuteListBatchOf(write PendingWrite) string { return pendingPart(write).batch }
-
-func pendingPart(write PendingWrite) MuteListPart {
-	return partOf(strings.TrimSuffix(write.ID, RestoredSuffix), write.Labels, write.Payload)
-}
-
-func namesBatch(label string) bool { return strings.HasPrefix(label, batchPrefix) }
-
-func partOf(id string, labels []string, payload []byte) MuteListPart {
-	parsed, _ := posting.ParseID(id) // the peer wrote it
-	part := MuteListPart{ID: id, batch: batchOf(parsed)}
-	if i := slices.IndexFunc(labels, namesBatch); i >= 0 {
-		part.batch, part.isCopy = labels[i], true
-	}
-	for key := range slices.Chunk(payload, len(posting.Key{})) {
-		if len(key) == len(posting.Key{}) {
-			part.Keys = append(part.Keys, posting.Key(key))
-		}
-	}
-	return part
-}
-
-// ReadMuteList returns the newest parts of a publisher's list. It fails with ErrUnavailable if some may be missing.
-func ReadMuteList(ctx context.Context, search Searcher, publisher string) ([]MuteListPart, error) {
-	return readParts(ctx, search, publisher, maxParts)
-}
-
-// ErrWithdrawalUnnoted ends a withdrawal whose note was not saved.
-var ErrWithdrawalUnnoted = Errorf(ErrUnavailable,
-	"the list's posts are being deleted, but the identity's other devices could not be told; withdraw it again")
-
-var errListUnread = Errorf(ErrUnavailable, "too few replicas answer to read the list of mutes; try again")
-
-func readParts(ctx context.Context, search Searcher, publisher string, enough int) (parts []MuteListPart, err error) {
-	posts, err := AllMatches(ctx, search, MuteListLabel+" from:"+publisher, enough, errListUnread)
-	for _, post := range posts {
-		if IsMuteListPart(post.Text, post.Labels) {
-			parts = append(parts, partOf(post.ID, post.Labels, post.Payload))
-		}
-	}
-	return parts, err
+	return peer.MakeMuteListChange(ctx, change)
 }
 
 func (s *signing) own(as string) (string, error) {
@@ -189,24 +123,12 @@ func (s *signing) MakeMuteListChange(ctx context.Context, change *MuteListChange
 		return MuteListReceipt{}, errOwnKey
 	}
 	within := *s
-	within.muteListChange = *change
-	var unnoted error
-	if change.Note != "" {
-		_, unnoted = within.Delete(ctx, change.Note, "")
-	}
-	receipt, err := change.Make(ctx, &within)
-	if err == nil && unnoted != nil {
-		return MuteListReceipt{}, ErrWithdrawalUnnoted
-	}
-	if err == nil && len(change.Unmuted) > 0 {
-		// The peer finds nothing left to write, and notes the unmutes as published. If not, the next change has them too.
-		_, _ = s.Peer.MakeMuteListChange(ctx, change)
-	}
-	return receipt, err
-}
-
-func (s *signing) LastWithdrawal(context.Context) (Withdrawal, error) {
-	return Withdrawal{At: s.muteListChange.Withdrawn}, nil
+	within.muteListChange = change.ID
+	next := func() (MuteListReceipt, error) { return s.Peer.MakeMuteListChange(ctx, change) }
+	return CarryOut(next, func(write Write) error {
+		_, err := within.write(ctx, write)
+		return err
+	})
 }
 
 func (s *signing) SetMuted(ctx context.Context, key string, muted bool) error {

@@ -59,8 +59,8 @@ type signing struct {
 	Peer
 	signer crypto.Signer
 	key    string
-	// muteListChange is that of all its writes.
-	muteListChange MuteListChange
+	// muteListChange is the ID of that of all its writes, if any.
+	muteListChange string
 }
 
 var errOwnKey = Errorf(ErrInvalid, "with a key of your own there is no other identity, and no secret on the peer")
@@ -142,6 +142,6 @@ func (s *signing) signAndSubmit(ctx context.Context, prepared Prepared) (Outcome
 		}
 		prepared.Signatures = append(prepared.Signatures, signature)
 	}
-	prepared.MuteListChange = s.muteListChange.ID
+	prepared.MuteListChange = s.muteListChange
 	return s.Submit(ctx, prepared)
 }

@@ -13,8 +13,3 @@ func (n *Node) PublishMutes(ctx context.Context, as string, public bool) (api.Mu
 	}
 	return api.PublishMutesBy(ctx, n, as, public)
 }
-
-// MakeMuteListChange carries out a change that a local identity has begun.
-func (n *Node) MakeMuteListChange(ctx context.Context, change *api.MuteListChange) (api.MuteListReceipt, error) {
-	return n.ChangeMuteList(ctx, change.ID, n.Search)
-}

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/network"
 	"github.com/murmur-search/murmur/internal/client/publish"
@@ -62,7 +61,7 @@ func Open(cfg Config) (*Account, error) {
 		store: cfg.Store, rules: cfg.Rules, clock: cfg.Clock, keyring: keyring, submitters: newSubmitters(),
 		delegates:   delegates{store: cfg.Store, network: cfg.Rules.ID(), seed: cfg.PeerSeed},
 		listReads:   listReads{began: map[posting.Key]time.Time{}},
-		listChanges: listChanges{latest: map[posting.Key]*api.MuteListChange{}},
+		listChanges: listChanges{latest: map[posting.Key]*listChange{}},
 	}
 	a.ctx = a.chores.Open()
 	if err := publish.ResumeTime(a.store, a.clock); err != nil {
@@ -80,13 +79,8 @@ func (a *Account) Resume(reader *search.Reader, writing publish.Config) (*publis
 	}
 	writing.Signer, writing.Authors, writing.Shared = a.claimant, a.authors, a.mayBeElsewhere
 	writing.Barred, writing.FindProfile, writing.Find = a.purges.barred, a.findProfile, reader.Find
-	started := make(chan struct{}) // the publisher resumes its writes before it is returned
-	writing.SettleCopy = func(ctx context.Context, pending *posting.Record) error {
-		<-started
-		return a.settleCopy(ctx, pending)
-	}
+	writing.Withdrawn = a.isWithdrawn
 	a.publisher = publish.Start(writing)
-	close(started)
 	a.resumePurges()
 	return a.publisher, nil
 }

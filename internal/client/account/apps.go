@@ -99,8 +99,6 @@ func (a *Account) compose(ctx context.Context, author posting.Signer, write api.
 		id, err := parseID(write.Delete)
 		if err != nil {
 			return nil, err
-		} else if write.Delete == a.listChanges.of(author.Key()).Note {
-			return author.Tombstone(id)
 		}
 		return a.publisher.Tombstone(ctx, author, id)
 	case profile && !post && !remove && unnamed(write.Profile.As):
@@ -121,10 +119,11 @@ func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome,
 	}
 	var outcome api.Outcome
 	switch {
+	case signed.MuteListChange != "":
+		return a.writeInChange(ctx, signed.MuteListChange, record, publish.Origin{RequestID: signed.RequestID})
 	case record.Kind == posting.Post:
 		var receipt api.Receipt
-		withdrawn := int64(posting.OrderAt(a.listChanges.of(record.Author).Withdrawn))
-		receipt, err = a.post(ctx, record, publish.Origin{RequestID: signed.RequestID, Relists: withdrawn})
+		receipt, err = a.post(ctx, record, publish.Origin{RequestID: signed.RequestID})
 		outcome = api.Outcome{State: receipt.State, Post: &receipt}
 	case record.Kind == posting.Tombstone && record.ID.IsCutoff():
 		outcome, err = a.submitCutoff(ctx, record)

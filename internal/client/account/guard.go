@@ -49,13 +49,8 @@ func unlessStalled[T any](a *Account, request func() (T, error)) (reply T, err e
 
 // Publish returns once the post is saved, or after 2 s with a pending receipt.
 func (a *Account) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error) {
-	return a.publishAfter(ctx, draft, 0)
-}
-
-// publishAfter is Publish for a draft that is known to follow a withdrawal of its author's list.
-func (a *Account) publishAfter(ctx context.Context, draft api.Draft, withdrawn int64) (api.Receipt, error) {
 	ctx = publish.Asked(ctx)
-	return unlessStalled(a, func() (api.Receipt, error) { return a.publishDraft(ctx, draft, withdrawn) })
+	return unlessStalled(a, func() (api.Receipt, error) { return a.publishDraft(ctx, draft) })
 }
 
 // Delete removes a post from every shard. It works on any of the author's devices, and is safe to repeat.
@@ -91,13 +86,7 @@ func (a *Account) RemoveProfile(ctx context.Context, as string) (api.ProfileRece
 // Submit makes a write that Prepare gave and the app has signed. It is safe to repeat.
 func (a *Account) Submit(ctx context.Context, signed api.Prepared) (api.Outcome, error) {
 	ctx = publish.Asked(ctx)
-	submit := func(ctx context.Context) (api.Outcome, error) { return a.submit(ctx, signed) }
-	return unlessStalled(a, func() (api.Outcome, error) {
-		if signed.MuteListChange != "" {
-			return inListChange(ctx, a, signed.MuteListChange, submit)
-		}
-		return submit(ctx)
-	})
+	return unlessStalled(a, func() (api.Outcome, error) { return a.submit(ctx, signed) })
 }
 
 // DeletePosts deletes all of an identity's posts, or those of one import. It returns once that is done, or after 2 s.

@@ -9,7 +9,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
-func (a *Account) publishDraft(ctx context.Context, draft api.Draft, relists int64) (api.Receipt, error) {
+func (a *Account) publishDraft(ctx context.Context, draft api.Draft) (api.Receipt, error) {
 	author, release, err := a.keyring.holdOrMake(ctx, draft.As)
 	if err != nil {
 		return api.Receipt{}, err
@@ -21,7 +21,6 @@ func (a *Account) publishDraft(ctx context.Context, draft api.Draft, relists int
 	}
 	origin := publish.Origin{
 		New: draft.Time.IsZero(), Dated: !draft.Time.IsZero(), RequestID: draft.RequestID, Imported: draft.Import != "",
-		Relists: relists,
 	}
 	if held, err := a.isHeldBack(ctx, author, post, draft, origin); held {
 		return bareReceipt(post.ID, api.Deleted), nil
@@ -68,6 +67,7 @@ func (a *Account) Pending(context.Context) ([]api.PendingWrite, error) {
 	writes = a.withPurges(writes)
 	for i := range writes {
 		writes[i].As = names[writes[i].Key]
+		writes[i].Cancellable = writes[i].Cancellable && !isNeededEntry(writes[i])
 	}
 	return writes, Explained(err)
 }
@@ -78,7 +78,10 @@ func (a *Account) cancel(ctx context.Context, id string) (api.State, error) {
 	} else if found {
 		return api.Cancelled, nil
 	}
-	return a.cancelWrite(ctx, id)
+	if err := a.beforeCancel(id); err != nil {
+		return "", err
+	}
+	return a.publisher.Cancel(ctx, id)
 }
 
 func (a *Account) confirm(ctx context.Context, id string) (api.State, error) {

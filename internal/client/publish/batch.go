@@ -81,6 +81,11 @@ func (b *batch) begin(d *delivery, followers []*delivery) {
 }
 
 func (b *batch) enqueue(d *delivery, followers []*delivery) {
+	if !b.job.maySend(recordFor(d.term.Shard, b.record)) {
+		b.void()
+		b.open.Done()
+		return
+	}
 	waiting, called := context.WithCancel(b.usable)
 	t := b.job.turnOf(d, b.record)
 	t.call = called

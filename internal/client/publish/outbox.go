@@ -43,7 +43,7 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 		if err := p.Barred(record); err != nil {
 			return nil, err
 		}
-		t.Caution.Heard, t.Caution.Relists, t.Dated = p.heard(record.Author), origin.Relists, !origin.New
+		t.Caution.Heard, t.Dated = p.heard(record.Author), !origin.New
 	}
 	switch {
 	case record.Kind == posting.Post && p.halted[record.ID] > 0:

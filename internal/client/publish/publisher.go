@@ -55,8 +55,8 @@ type Config struct {
 	// Authors returns the keys that write on this peer, and Recalls the network's of one.
 	Authors func() []posting.Key
 	Recalls func(context.Context, posting.Key) (recalls []*posting.Record, whole bool)
-	// SettleCopy returns once a pending copy of a part of a list of mutes may go on. It may delete it instead.
-	SettleCopy func(context.Context, *posting.Record) error
+	// Withdrawn reports whether a set record's set has been withdrawn since the record was made.
+	Withdrawn func(context.Context, *posting.Record) (bool, error)
 }
 
 // Publisher is safe for concurrent use.
@@ -129,8 +129,6 @@ type Origin struct {
 	Imported bool
 	// Lost says that the network lacks a post that was saved.
 	Lost bool
-	// Relists is the time of a withdrawal that a part of a list is known to come after, in microseconds since 1970.
-	Relists int64
 	// unbounded lets the write into a full outbox.
 	unbounded bool
 	// byCancel says that a delete was not asked for, but is how its post is cancelled.

@@ -28,8 +28,6 @@ type caution struct {
 	Settled Fields `cbor:"12,keyasint,omitzero"`
 	// Outdone says that it had been sent by then, and so must still be seen through.
 	Outdone bool `cbor:"17,keyasint,omitzero"`
-	// Relists is the time of the last withdrawal in spite of which the member wants a part of a list sent.
-	Relists int64 `cbor:"23,keyasint,omitzero"`
 }
 
 // settled takes in a later profile of this device.
@@ -44,7 +42,7 @@ func (c caution) isReplaced() bool { return c.Settled == allFields && !c.Outdone
 func (c caution) hold() api.Hold {
 	switch {
 	case c.isReplaced():
-	case c.Met.Number() > 0, c.Met.WithdrawnAt() > 0:
+	case c.Met.Number() > 0:
 		return api.ByPurge
 	case c.Copied || c.Met.IsCutoff(): // a post that was signed anew elsewhere shows that this folder is a copy
 		return api.ByCopy
@@ -68,7 +66,7 @@ func (c caution) met(cutoff posting.ID, cameFirst bool) caution {
 func (c caution) confirmed(heard uint64, flagged bool) caution {
 	return caution{
 		Heard: max(c.Heard, heard, c.Met.Number()), Overruled: cmp.Or(c.Met, c.Overruled), Insists: c.Insists || flagged,
-		Follows: max(c.Follows, c.Overtaken), Settled: c.Settled, Relists: max(c.Relists, c.Met.WithdrawnAt()),
+		Follows: max(c.Follows, c.Overtaken), Settled: c.Settled,
 	}
 }
 

@@ -39,9 +39,7 @@ func (j *job) take(s step, last report) (r report) {
 	case noting:
 		r.err = j.save()
 	case toAuthor, toTerms, toAll, toRecalls:
-		if r = j.withConcurrent(j.send(s)); r.err == nil {
-			r.err = j.heedList()
-		}
+		r = j.withConcurrent(j.send(s))
 	case restoring:
 		j.restorePost()
 	case awaitingPost:
@@ -98,26 +96,7 @@ func (j *job) mustWait(record *posting.Record) bool {
 	return record.Kind == posting.Post && (ahead || j.Barred(record) != nil || j.namesUnsettledPost(record))
 }
 
-// awaitsNewParts reports whether the job deletes a part of a list of mutes whose keys may be in one that is pending.
-// Followers would lack them meanwhile. An app's delete learns its post only from its admission.
-func (j *job) awaitsNewParts() bool {
-	if j.Sent || j.subject.Kind != posting.Tombstone || len(j.Former) == 0 || j.Unfinished {
-		return false
-	}
-	post, err := posting.Parse(j.Former[0])
-	return err == nil && isListPart(post) && slices.ContainsFunc(j.jobsOf(post.Author), func(other *job) bool {
-		mayReplace := other.first.Accepted <= j.Accepted || api.IsMuteListCopy(other.record.Labels)
-		return isListPart(other.record) && mayReplace && j.Barred(other.record) == nil
-	})
-}
-
 func (j *job) commit() (err error) {
-	if j.awaitsNewParts() {
-		return errAgain
-	}
-	if err := j.heedList(); err != nil {
-		return err
-	}
 	if !j.Sent || len(j.Former) != len(j.latest.Former) {
 		admitted, sent := j.Admitted, j.Sent
 		j.Admitted, j.Sent = admitted || j.subject.Kind != posting.Tombstone, true

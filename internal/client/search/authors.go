@@ -141,6 +141,6 @@ func byAnyone(query *text.Query) *shard.Matcher {
 	case query.Narrows():
 		return shard.MatchQuery(query) // exclusions and traits alone are no query
 	}
-	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
-	return everything
+	feed, _ := shard.Filter{Mode: shard.Feed}.Compile() // this mode always compiles
+	return feed
 }

@@ -3,7 +3,6 @@ package posting
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"time"
 )
 
 // A cutoff is an author's word to its own devices: hold back the posts that you took before you heard of this.
@@ -39,25 +38,6 @@ func NoteID(author Key, name []byte) ID {
 	id, sum := postID(0, author, Sum{}), sha256.Sum256(name)
 	copy(id[20:], sum[:])
 	return id.Redated()
-}
-
-// withdrawalOrder tells the note of a withdrawal from the other cutoffs that hold back no post.
-const withdrawalOrder = 2
-
-// WithdrawalID returns the ID of the note that its author has withdrawn their list of mutes at some time.
-func WithdrawalID(author Key, at time.Time) ID {
-	id := CutoffID(author, withdrawalOrder, OrderAt(at))
-	copy(id[20:], redatedLabel)
-	return id
-}
-
-// WithdrawnAt is the time of such a note in microseconds since 1970, and 0 for any other ID.
-func (id ID) WithdrawnAt() int64 {
-	if id.label() != redatedLabel || id.Order() != withdrawalOrder {
-		return 0
-	}
-	copy(id[20:], purgeLabel)
-	return int64(id.Number())
 }
 
 // Cancelled returns the ID of the note which says that the purge with this cutoff was cancelled.

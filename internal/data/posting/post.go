@@ -16,7 +16,7 @@ import (
 // derives from the secret, so that signing the same text and time again gives the same post.
 func (s Signer) Post(at time.Time, text string) (*Record, error) {
 	body := binary.BigEndian.AppendUint64(nil, OrderAt(at))
-	salt := hmac.New(sha256.New, s.Secret.Seed())
+	salt := hmac.New(sha256.New, s.saltKey())
 	salt.Write(body)
 	salt.Write([]byte(text))
 	salt.Write(s.payload)

@@ -26,8 +26,10 @@ const (
 	Resembling
 	// Scattered matches the rest that have each of its words so.
 	Scattered
+	// Feed matches every post but set records.
+	Feed
 
-	// unranked, added to one of the last three, leaves the matches in their shard's order.
+	// unranked, added to Extending, Resembling or Scattered, leaves the matches in their shard's order.
 	unranked Mode = 8
 )
 
@@ -60,7 +62,7 @@ type Matcher struct {
 // Compile prepares a filter for use.
 func (f Filter) Compile() (*Matcher, error) {
 	switch f.Mode {
-	case Everything, Named:
+	case Everything, Named, Feed:
 		return &Matcher{Filter: f}, nil
 	case Extending, Resembling, Scattered, Extending | unranked, Resembling | unranked, Scattered | unranked:
 		name, err := text.ParseNameQuery(f.Text)

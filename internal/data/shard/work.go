@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/text"
 )
@@ -15,13 +17,16 @@ func (m *Matcher) Weigh(r *posting.Record) (matches bool, work text.Work) {
 		if r.Kind != posting.Post || !m.Concerns(r.ID) || !m.query.Allows(r.Author) {
 			return false, 0
 		}
-		if m.query.MatchLabels(r.Labels) {
+		set := posting.SetOf(r.Text, r.Labels) // whose records only a query that names it finds
+		if m.query.MatchLabels(r.Labels) && (set == "" || slices.Contains(m.query.Traits(), set)) {
 			matches, work = m.query.Weigh(r.Text)
 		}
 		return matches, work + labelWork*text.Work(len(r.Labels))
 	case Named, Extending, Resembling, Scattered:
 		_, ok := m.Rank(r)
 		return ok, m.RankWork(r)
+	case Feed:
+		return r.Kind == posting.Post && !r.IsSetRecord(), 0
 	default:
 		return r.Kind == posting.Post || r.Kind == posting.Profile, 0
 	}

@@ -29,6 +29,7 @@ export function clearAccount() {
   say("", "");
   nameMuted([]);
   suggest([]);
+  offerList("");
   drawShards([]);
 }
 
@@ -47,6 +48,7 @@ export function summarize({ kind, query, shown, answer, gaps, isHolding }) {
   const isAll = answer.next === null && !isHolding;
   nameMuted(shown === 0 && kind === "posts" ? mutedAuthors : []);
   suggest((shown === 0 && answer.suggestions) || []);
+  offerList(kind === "posts" && /^from:\S+$/.test(query) ? query : "");
   const results = kind === "people" ? count(shown, "person", "people") : count(shown, "post");
   const took = `${Math.max(1, Math.round(answer.took_ms))} ms`;
   const unsure = gaps || (mayLack(answer) && !ranOutOfTime(answer));
@@ -65,6 +67,14 @@ function suggest(queries) {
   if (line.dataset.queries === queries.join()) return;
   line.dataset.queries = queries.join();
   line.replaceChildren(...(queries.length > 0 ? ["These have results:"] : []), ...queries.map((query) => searchLink(query, query, { dir: "auto" })));
+}
+
+/** A list's records show only in a search that names it. @param {string} author a from: clause, or "" */
+function offerList(author) {
+  const line = byId("author-list");
+  if (line.dataset.author === author) return;
+  line.dataset.author = author;
+  line.replaceChildren(...(author ? [searchLink(`has:mutes ${author}`, "Look for a public list of mutes")] : []));
 }
 
 function nameMuted(keys) {

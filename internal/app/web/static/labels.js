@@ -22,6 +22,7 @@ function replyLabels(parent) {
 
 /** The line below a post's text. @param {Post} post @returns {HTMLElement} */
 export function labelLine(post) {
+  if (isMuteList(post) && post.labels?.includes("has:withdrawn")) return element("p", { class: "below" }, "Withdrew a public list of muted keys.");
   if (isMuteList(post)) return element("p", { class: "below" }, "Part of a public list of muted keys.", followButton(post.author));
   const link = (name, query, label) => labelValue(post, name) && searchLink(query + labelValue(post, name), label, { class: name });
   const kind = labelValue(post, "has");

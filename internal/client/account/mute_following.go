@@ -2,12 +2,12 @@ package account
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/client/search"
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
@@ -53,16 +53,10 @@ func (a *Account) renewList(publisher posting.Key, keys keySet) {
 	})
 }
 
-func (a *Account) searchList(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
-	return a.reader.Posts(ctx, request, search.Me{Hides: a.Hides(request)})
-}
-
-func (a *Account) readList(ctx context.Context, publisher posting.Key) (keys keySet, err error) {
-	parts, err := api.ReadMuteList(ctx, a.searchList, publisher.String())
-	for _, part := range parts {
-		keys = append(keys, part.Keys...)
-	}
-	return setOf(keys), err
+// readList has room for a list whose keys are all in two records, as while it changes.
+func (a *Account) readList(ctx context.Context, publisher posting.Key) (keySet, error) {
+	set, err := api.ReadSet(ctx, a.searchSet, publisher.String(), api.MuteListLabel, 2*api.MaxListedMutes+1)
+	return slices.SortedFunc(maps.Keys(set.Keys()), compareKeys), err
 }
 
 func (a *Account) followMutes(ctx context.Context, as, hexKey string, follow bool) (list api.MuteList, err error) {

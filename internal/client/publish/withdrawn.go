@@ -1,0 +1,34 @@
+package publish
+
+import (
+	"cmp"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/disk/store"
+)
+
+var errWithdrawn = api.Errorf(api.ErrConflict, "the list has been withdrawn since this write was made")
+
+// maySend comes before each try at a shard. It drops a pending set record whose set has been withdrawn meanwhile, on
+// whichever device: readers would ignore the record, but anyone could read its keys. One whose request still waits is
+// left to its change, which reads the set again.
+func (j *job) maySend(record *posting.Record) bool {
+	if !record.IsSetRecord() || j.first.isDuty() || j.mending || !j.inOutbox.Load() || j.age() < patience {
+		return true
+	}
+	withdrawn, err := j.Withdrawn(j.ctx, record)
+	if err != nil || !withdrawn {
+		return err == nil
+	}
+	_ = j.unlessDropped(func() error { // if the disk fails, the next try comes here again
+		err := j.Store.Update(func(w store.Writer) error {
+			return cmp.Or(w.Delete(store.Outbox, j.key), cancelledReceipt(record).put(w, record.ID))
+		})
+		if err == nil {
+			j.drop(errWithdrawn)
+		}
+		return err
+	})
+	return false
+}

@@ -1,0 +1,178 @@
+package keyset
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/data/posting"
+)
+
+// ErrWithdrawn ends a change whose set has been withdrawn since it began.
+var ErrWithdrawn = errors.New("the set has been withdrawn")
+
+// Change is one update or withdrawal of a set. Its driver reads the set, makes the writes that Next returns, tells
+// Posted of each post that is accepted, and repeats that until Next has no more. It may stop anywhere.
+type Change struct {
+	label string
+	// add are the keys that it has neither posted nor seen in the set. So it adds none twice, which could undo another
+	// device's removal.
+	add    []posting.Key
+	remove map[posting.Key]bool
+	// unpacked are the tags of the entries that it has posted. One that met its tombstone never shows in the set.
+	unpacked map[string]bool
+	// withdraws says that its withdrawal is yet to be posted, and withdrew that it has been.
+	withdraws, withdrew bool
+	// epoch is that of its posts, once it has begun.
+	epoch uint64
+	begun bool
+}
+
+// Update returns a change that adds some keys to the set with this label, and removes others.
+func Update(label string, add, remove []posting.Key) *Change {
+	c := &Change{label: label, add: slices.Clone(add), remove: map[posting.Key]bool{}, unpacked: map[string]bool{}}
+	for _, key := range remove {
+		c.remove[key] = true
+	}
+	return c
+}
+
+// Withdraw returns a change that empties the set with this label, and voids what other devices have yet to send.
+func Withdraw(label string) *Change { return &Change{label: label, withdraws: true} }
+
+// Step is what a change writes next. The writes may be made in any order, and pending ones may land in any.
+type Step struct {
+	Posts []Record
+	// Deletes are IDs.
+	Deletes []string
+	// Waits says that there is more to write once some pending records are saved.
+	Waits bool
+}
+
+// Size returns the number of keys that the set will have after the change.
+func (c *Change) Size(s Set) int {
+	if c.withdraws || c.withdrew {
+		return 0
+	}
+	keys := s.Keys()
+	for _, key := range c.add {
+		keys[key] = true
+	}
+	for key := range c.remove {
+		delete(keys, key)
+	}
+	return len(keys)
+}
+
+// Posted takes in that a record is saved or pending, or has met its tombstone.
+func (c *Change) Posted(r Record) {
+	switch keys := r.Keys(); {
+	case r.isWithdrawal() && c.withdraws:
+		c.withdraws, c.withdrew = false, true
+	case r.IsUnpacked() && c.unpacked != nil:
+		c.unpacked[r.tag()] = true
+	default:
+		c.add = slices.DeleteFunc(c.add, func(key posting.Key) bool { return slices.Contains(keys, key) })
+	}
+}
+
+// Next takes the set as it is now, with this device's pending writes.
+func (c *Change) Next(s Set) (Step, error) {
+	if c.withdraws || c.withdrew {
+		return c.nextOfWithdrawal(s), nil
+	}
+	if slices.ContainsFunc(s, func(r Record) bool { return r.Pending && r.isWithdrawal() }) {
+		return Step{Waits: true}, nil // other devices could not withdraw an epoch that they cannot see
+	}
+	if !c.begun {
+		c.begun, c.epoch = true, s.Epoch()
+	}
+	step := Step{Deletes: s.before(s.Epoch())}
+	if s.Epoch() > c.epoch {
+		if len(step.Deletes) == 0 {
+			return step, ErrWithdrawn
+		}
+		return step, nil
+	}
+	c.removeFrom(s, &step)
+	c.addTo(s, &step)
+	return step, nil
+}
+
+func (c *Change) nextOfWithdrawal(s Set) Step {
+	if !c.begun {
+		c.begun, c.epoch = true, 1
+		for _, r := range s {
+			c.epoch = max(c.epoch, r.Epoch()+1)
+		}
+	}
+	step := Step{Deletes: s.before(c.epoch)}
+	if c.withdraws {
+		step.Posts = []Record{newRecord(c.label, c.epoch, nil, WithdrawalLabel)}
+	}
+	return step
+}
+
+// before returns the IDs of the records of earlier epochs. The latest saved withdrawal stays until another is saved.
+func (s Set) before(epoch uint64) (ids []string) {
+	current := s.Epoch()
+	for _, r := range s {
+		if r.Epoch() < epoch && !r.Deleting && (!r.isWithdrawal() || r.Epoch() < current) {
+			ids = append(ids, r.ID)
+		}
+	}
+	return ids
+}
+
+// removeFrom deletes a pack only once all of its entries are saved or deleted, so that no key is lost. It deletes an
+// entry only once the pack is gone, or the pack would list a key that its unpacking then drops.
+func (c *Change) removeFrom(s Set, step *Step) {
+	isPending, isPacked := map[string]bool{}, map[string]bool{}
+	var unwanted Set
+	for _, r := range s {
+		isPending[r.tag()] = r.Pending
+		if r.Epoch() >= c.epoch && slices.ContainsFunc(r.Keys(), func(key posting.Key) bool { return c.remove[key] }) {
+			unwanted = append(unwanted, r)
+		}
+	}
+	for _, pack := range unwanted {
+		for _, entry := range pack.unpack(c.label) {
+			isPacked[entry.tag()] = true
+		}
+	}
+	for _, r := range unwanted {
+		switch isPack := len(r.Keys()) > 1; {
+		case r.Deleting:
+		case isPacked[r.tag()], isPack && r.Pending:
+			step.Waits = true
+		case !isPack || c.unpack(r, isPending, step):
+			step.Deletes = append(step.Deletes, r.ID)
+		}
+	}
+}
+
+// unpack posts the entries that a pack still lacks, and reports whether it has them all.
+func (c *Change) unpack(pack Record, isPending map[string]bool, step *Step) (done bool) {
+	done = true
+	for _, entry := range pack.unpack(c.label) {
+		switch pending, shows := isPending[entry.tag()]; {
+		case pending:
+			step.Waits, done = true, false
+		case !shows && !c.unpacked[entry.tag()]:
+			step.Posts, done = append(step.Posts, entry), false
+		}
+	}
+	return done
+}
+
+// addTo packs only what fills a pack, since a key in an entry is the cheaper to remove.
+func (c *Change) addTo(s Set, step *Step) {
+	members := s.Keys()
+	c.add = slices.DeleteFunc(c.add, func(key posting.Key) bool { return members[key] })
+	for rest := c.add; len(rest) > 0; {
+		size := 1
+		if len(rest) >= PackSize {
+			size = PackSize
+		}
+		step.Posts, rest = append(step.Posts, newRecord(c.label, c.epoch, rest[:size])), rest[size:]
+	}
+}
