@@ -31,5 +31,5 @@ func TestAListOfMutesIsPublishedAndFollowed(t *testing.T) {
 	here.run(0, "not following", "mute-list", "unfollow", warden, "--as", "follower")
 	here.run(0, "1 result", "search", "midges", "--as", "follower")
 	there.run(0, "has 0 keys", "mute-list", "withdraw", "--as", "warden")
-	here.run(0, "Nothing matches", "search", "has:mutes from:"+warden)
+	here.run(0, "Nothing matches", "search", "has:mutes -has:withdrawn from:"+warden)
 }

@@ -131,9 +131,12 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	call(200, "GET", "/v1/people?q=s&as=warden&unmuted=true", "")
 	call(200, "DELETE", "/v1/followed-mutes/"+warden, "")
 	call(200, "DELETE", "/v1/published-mutes?as=warden", "")
-	change := call(201, "POST", "/v1/mute-list-changes", `{"as": "warden", "public": false}`).ID
+	call(201, "POST", "/v1/identities", `{"name": "deputy"}`)
+	change := call(201, "POST", "/v1/mute-list-changes", `{"as": "deputy", "public": false}`).ID
 	call(200, "POST", "/v1/mute-list-changes/"+change, "")
-	call(201, "POST", "/v1/mute-list-changes", `{"as": "warden", "public": true}`)
+	byApp := call(201, "POST", "/v1/mute-list-changes", `{"as": "`+strings.Repeat("ab", 32)+`", "public": false}`).ID
+	call(202, "POST", "/v1/mute-list-changes/"+byApp, "")
+	call(201, "POST", "/v1/mute-list-changes", `{"as": "deputy", "public": true}`)
 	call(409, "POST", "/v1/mute-list-changes/"+change, "")
 	call(200, "GET", "/v1/peers", "")
 	call(200, "POST", "/v1/invitations", `{}`)

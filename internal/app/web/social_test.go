@@ -72,6 +72,8 @@ func TestASocialAppOnRealPeers(t *testing.T) {
 				follower.fill("#query", "from:"+identity.Key)
 			}
 		}
+		follower.sees("#summary", "1 post")
+		follower.click("#author-list a")
 		follower.click("#results .follow")
 		follower.sees("#activity .detail", "it hides 1 key")
 		follower.picture("mute-list")

@@ -28,7 +28,7 @@ func misplaceRecords(victims ...posting.Key) []trick {
 				page.Records = append(page.Records, profile.Raw)
 			}
 		}
-		if read.Filter.Mode == shard.Everything {
+		if read.Filter.Mode == shard.Everything || read.Filter.Mode == shard.Feed {
 			page.Records = append(page.Records, a.post(time.Now().Add(-time.Second), "misplaced").Raw)
 		}
 	})

@@ -1,8 +1,10 @@
 package searches_test
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/data/keyset"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
@@ -20,21 +23,53 @@ import (
 
 func pest(i int) string { return fmt.Sprintf("%064x", i+1) }
 
+// pests returns those from first up to end, in order.
+func pests(first, end int) (keys []string) {
+	for i := first; i < end; i++ {
+		keys = append(keys, pest(i))
+	}
+	return keys
+}
+
 func mutePests(w *World, p api.Peer, count int) {
 	for i := range count {
 		Must(0, p.SetMuted(w.Ctx, pest(i), true))
 	}
 }
 
-// publicMutes returns the keys that a stranger reads on the list of a default identity, with any repeats.
+// recordsOf returns the records that a stranger finds on the list of a default identity, void ones included.
+func recordsOf(w *World, of api.Peer) keyset.Set {
+	key := Must(of.Identities(w.Ctx))[0].Key
+	return Must(api.ReadSet(w.Ctx, w.Peers[1].Search, key, api.MuteListLabel, math.MaxInt))
+}
+
+// publicMutes returns the keys of those, with any repeats. It fails the test if a follower would ignore any.
 func publicMutes(w *World, of api.Peer) (keys []string) {
+	w.T.Helper()
 	time.Sleep(Due)
-	for _, part := range Must(api.ReadMuteList(w.Ctx, w.Peers[1].Search, Must(of.Identities(w.Ctx))[0].Key)) {
-		for _, key := range part.Keys {
-			keys = append(keys, key.String())
+	records := recordsOf(w, of)
+	members := records.Keys()
+	for _, record := range records {
+		for _, key := range record.Keys() {
+			if keys = append(keys, key.String()); !members[key] {
+				w.T.Errorf("%s can be read, though it is withdrawn", key)
+			}
 		}
 	}
 	return keys
+}
+
+func expectPublic(w *World, of api.Peer, want ...string) {
+	w.T.Helper()
+	if got := slices.Sorted(slices.Values(publicMutes(w, of))); !slices.Equal(got, want) {
+		w.T.Errorf("the list has %q, want %q", got, want)
+	}
+}
+
+// postOldPart posts some keys as earlier releases did.
+func postOldPart(w *World, device api.Peer, keys []string, labels ...string) {
+	payload := Must(hex.DecodeString(strings.Join(keys, "")))
+	Must(device.Publish(w.Ctx, api.Draft{Labels: append([]string{api.MuteListLabel}, labels...), Payload: payload}))
 }
 
 func TestALaterChangeOfAListStopsTheEarlier(t *testing.T) {
@@ -171,7 +206,7 @@ func TestAChangeThatWaitsForTheRateKeepsToItsKeys(t *testing.T) {
 			_, err := phone.MakeMuteListChange(w.Ctx, change)
 			return err
 		}
-		mutePests(w, phone, 40)
+		mutePests(w, phone, 2*keyset.PackSize)
 		for _, device := range []*Peer{phone, laptop} {
 			err := publishAround(func() { Must(device.PublishMutes(w.Ctx, "", false)) })
 			if got := publicMutes(w, phone); !errors.Is(err, api.ErrConflict) || len(got) > 0 {
@@ -179,7 +214,7 @@ func TestAChangeThatWaitsForTheRateKeepsToItsKeys(t *testing.T) {
 			}
 		}
 		err := publishAround(func() { Must(0, phone.SetMuted(w.Ctx, pest(40), true)) })
-		if got := publicMutes(w, phone); err != nil || len(got) != 40 {
+		if got := publicMutes(w, phone); err != nil || len(got) != 2*keyset.PackSize {
 			t.Errorf("after a later mute %d keys are public: %v", len(got), err)
 		}
 	})
@@ -231,7 +266,7 @@ func TestAWithdrawalOnAnotherDeviceEndsAPublishingThatItHasSeen(t *testing.T) {
 				_, err := phone.PublishMutes(w.Ctx, "", true)
 				published <- err
 			}()
-			for key := Must(phone.Identities(w.Ctx))[0].Key; Must(api.ReadMuteList(w.Ctx, w.Peers[1].Search, key)) == nil; {
+			for len(recordsOf(w, phone).Keys()) == 0 {
 				time.Sleep(10 * time.Millisecond)
 			}
 			Must(laptop.PublishMutes(w.Ctx, "", false))
@@ -243,56 +278,62 @@ func TestAWithdrawalOnAnotherDeviceEndsAPublishingThatItHasSeen(t *testing.T) {
 	})
 }
 
-func TestAWithdrawalHoldsThePartsThatArePendingElsewhere(t *testing.T) {
+func TestAWithdrawalDropsTheRecordsThatArePendingElsewhere(t *testing.T) {
 	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
 		refuses, phone := withoutNewPosts(w), w.Phone()
 		laptop := w.LaptopOf(phone)
-		mutePests(w, phone, 3)
-		for _, restarts := range []bool{false, true} {
-			refuses.Store(true)
-			if Must(phone.PublishMutes(w.Ctx, "", true)).State != api.Pending {
-				t.Fatal("the list is not pending")
+		for _, devices := range [][2]api.Peer{{phone, laptop}, {App(phone), App(laptop)}} {
+			warden, other := devices[0], devices[1]
+			mutePests(w, warden, 3)
+			for _, restarts := range []bool{false, true} {
+				refuses.Store(true)
+				if Must(warden.PublishMutes(w.Ctx, "", true)).State != api.Pending {
+					t.Fatal("the list is not pending")
+				}
+				Offline(phone, true)
+				time.Sleep(Due)
+				refuses.Store(false)
+				if Must(other.PublishMutes(w.Ctx, "", false)); restarts {
+					w.RestartOffline(phone, 0)
+				}
+				Offline(phone, false)
+				if w.Drain(phone); len(publicMutes(w, warden)) > 0 {
+					t.Fatal("keys are public after the withdrawal")
+				}
+				if publishAs(w, warden, true); len(publicMutes(w, warden)) != 3 {
+					t.Fatal("a later publishing has not listed them")
+				}
+				Must(warden.PublishMutes(w.Ctx, "", false))
 			}
-			Offline(phone, true)
-			time.Sleep(Due)
-			refuses.Store(false)
-			if Must(laptop.PublishMutes(w.Ctx, "", false)); restarts {
-				w.RestartOffline(phone, 0)
-			}
-			Offline(phone, false)
-			time.Sleep(time.Minute)
-			if got := publicMutes(w, phone); len(got) > 0 {
-				t.Fatalf("%d keys are public after the withdrawal", len(got))
-			}
-			Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByPurge)[0].ID))
-			if w.Drain(phone); len(publicMutes(w, phone)) != 3 {
-				t.Fatal("the confirmed part is not public")
-			}
-			Must(phone.PublishMutes(w.Ctx, "", false))
 		}
 	})
 }
 
-func TestAListKeepsItsKeysIfItsNewPartIsHeldOrCancelled(t *testing.T) {
+func TestAPackKeepsItsKeysWhileItsEntriesAreHeld(t *testing.T) {
 	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
 		refuses, phone := withoutNewPosts(w), w.Phone()
 		laptop := w.LaptopOf(phone)
-		mutePests(w, laptop, 3)
+		mutePests(w, laptop, keyset.PackSize)
 		Must(laptop.PublishMutes(w.Ctx, "", true))
-		mutePests(w, phone, 4) // so that its part replaces the laptop's
+		Must(0, phone.SetMuted(w.Ctx, pest(0), false))
 		refuses.Store(true)
-		Must(phone.PublishMutes(w.Ctx, "", true))
-		w.BackUp(phone)() // which holds both writes
+		if _, err := phone.PublishMutes(w.Ctx, "", true); !errors.Is(err, api.ErrUnavailable) {
+			t.Fatalf("the key is still public, and the change ends with %v", err)
+		}
+		w.BackUp(phone)() // which holds the entries
 		refuses.Store(false)
-		held := w.ExpectHeld(phone, api.ByCopy, api.ByCopy)
-		Must(phone.Confirm(w.Ctx, held[1].ID))
-		if time.Sleep(time.Minute); len(publicMutes(w, laptop)) != 3 {
-			t.Fatal("the old part has gone while the new one is held")
+		held := w.ExpectHeld(phone, slices.Repeat([]api.Hold{api.ByCopy}, keyset.PackSize)...)
+		if _, err := phone.Cancel(w.Ctx, held[1].ID); !errors.Is(err, api.ErrConflict) || held[1].Cancellable {
+			t.Errorf("cancelling an entry, which would take its key off: %v", err)
 		}
-		Must(phone.Cancel(w.Ctx, held[0].ID))
-		if w.Drain(phone); len(publicMutes(w, laptop)) != 3 {
-			t.Error("the old part has gone though the new one is cancelled")
+		if _, err := phone.PublishMutes(w.Ctx, "", true); err == nil || len(publicMutes(w, laptop)) != keyset.PackSize {
+			t.Fatal("the pack has gone while its entries are held")
 		}
+		for _, write := range held {
+			Must(phone.Confirm(w.Ctx, write.ID))
+		}
+		publishAs(w, phone, true)
+		expectPublic(w, laptop, pests(1, keyset.PackSize)...)
 	})
 }
 
@@ -301,7 +342,7 @@ func TestAPublishingFinishesAWithdrawalThatIsPendingElsewhere(t *testing.T) {
 		var deaf atomic.Bool
 		w.InterceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
 			if write, ok := request.(wire.Request[wire.Write]); ok && deaf.Load() {
-				if record, err := posting.Parse(write.Body.Record); err != nil || !record.ID.IsCutoff() {
+				if record, err := posting.Parse(write.Body.Record); err != nil || record.Kind == posting.Tombstone {
 					return nil, transport.ErrSilent
 				}
 			}
@@ -317,8 +358,8 @@ func TestAPublishingFinishesAWithdrawalThatIsPendingElsewhere(t *testing.T) {
 			Offline(phone, true)
 			time.Sleep(Due)
 			deaf.Store(false)
-			if len(publicMutes(w, laptop)) != 3 {
-				t.Fatal("the delete has got through")
+			if records := recordsOf(w, laptop); len(records) != 4 || len(records.Keys()) > 0 {
+				t.Fatal("the deletes have got through, or the withdrawal has not")
 			}
 			Must(0, laptop.SetMuted(w.Ctx, pest(later), true))
 			Must(laptop.PublishMutes(w.Ctx, "", true))
@@ -330,7 +371,7 @@ func TestAPublishingFinishesAWithdrawalThatIsPendingElsewhere(t *testing.T) {
 	})
 }
 
-func TestAHeldPartGivesTheNextPublishingNoKeys(t *testing.T) {
+func TestAWithdrawnRecordGivesTheNextPublishingNoKeys(t *testing.T) {
 	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
 		refuses, phone := withoutNewPosts(w), w.Phone()
 		laptop := w.LaptopOf(phone)
@@ -375,6 +416,7 @@ func TestAPendingChangeKeepsTheKeysThatStayAndPublishesItsUnmuteOnce(t *testing.
 			mutePests(w, warden, 2)
 			Must(warden.PublishMutes(w.Ctx, "", true))
 			Must(0, warden.SetMuted(w.Ctx, pest(1), false))
+			Must(0, warden.SetMuted(w.Ctx, pest(2), true))
 			refuses.Store(true)
 			state := Must(warden.PublishMutes(w.Ctx, "", true)).State
 			if got := publicMutes(w, warden); state != api.Pending || !slices.Contains(got, pest(0)) {
@@ -382,32 +424,30 @@ func TestAPendingChangeKeepsTheKeysThatStayAndPublishesItsUnmuteOnce(t *testing.
 			}
 			refuses.Store(false)
 			w.Drain(phone)
-			if got := publicMutes(w, warden); len(got) != 1 {
+			if got := publicMutes(w, warden); len(got) != 2 {
 				t.Errorf("after the change the list has %q", got)
 			}
 			Must(0, other.SetMuted(w.Ctx, pest(1), true))
 			Must(other.PublishMutes(w.Ctx, "", true))
-			if listed := Must(warden.PublishMutes(w.Ctx, "", true)).Listed; listed != 2 {
-				t.Errorf("%d keys are listed, want 2", listed)
+			if listed := Must(warden.PublishMutes(w.Ctx, "", true)).Listed; listed != 3 {
+				t.Errorf("%d keys are listed, want 3", listed)
 			}
 		}
 	})
 }
 
-func TestAnUnmuteWhoseWritesWereCancelledIsPublishedAgain(t *testing.T) {
-	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
-		refuses, phone := withoutNewPosts(w), w.Phone()
-		mutePests(w, phone, 2)
-		Must(phone.PublishMutes(w.Ctx, "", true))
-		Must(0, phone.SetMuted(w.Ctx, pest(1), false))
-		refuses.Store(true)
-		Must(phone.PublishMutes(w.Ctx, "", true))
-		Must(phone.Cancel(w.Ctx, Must(phone.Pending(w.Ctx))[1].ID))
-		refuses.Store(false)
-		w.Drain(phone)
-		if listed := Must(phone.PublishMutes(w.Ctx, "", true)).Listed; listed != 1 {
-			t.Errorf("%d keys are listed, want 1", listed)
-		}
+func TestAnUnmuteWhoseDeleteWasCancelledIsPublishedAgain(t *testing.T) {
+	InWorld(t, 6, 10000, func(_ *testing.T, w *World) {
+		cutOff, phone := cutOffAtTheGate(w), w.Phone()
+		publishAs(w, phone, true, 0, 1)
+		cutOff.Store(phone)
+		publishAs(w, phone, false, 1)
+		cutOff.Store(nil)
+		Must(phone.Cancel(w.Ctx, Must(phone.Pending(w.Ctx))[0].ID))
+		Offline(phone, false)
+		expectPublic(w, phone, pests(0, 2)...)
+		publishAs(w, phone, true)
+		expectPublic(w, phone, pest(0))
 	})
 }
 
@@ -475,16 +515,10 @@ func TestPublishingsThatCrossKeepTheList(t *testing.T) {
 
 func TestUnmutesThatCrossLeaveTheOtherKeys(t *testing.T) {
 	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
-		phone := w.Phone()
-		devices := []*Peer{phone, w.LaptopOf(phone)}
 		for delay := time.Duration(0); delay < 2*time.Second; delay += 200 * time.Millisecond {
-			Must(phone.PublishMutes(w.Ctx, "", false))
-			var payload []byte
-			for i := range 5 {
-				key := Must(posting.ParseKey(pest(i)))
-				payload = append(payload, key[:]...)
-			}
-			w.Save(phone, api.Draft{Labels: []string{api.MuteListLabel}, Payload: payload})
+			phone := w.Phone()
+			devices := []*Peer{phone, w.LaptopOf(phone)}
+			postOldPart(w, phone, pests(0, 5))
 			time.Sleep(Due)
 			ends := []chan error{make(chan error), make(chan error)}
 			for i, device := range devices {
@@ -511,7 +545,7 @@ func TestRepeatsPublishManyUnmutesWithinTheRate(t *testing.T) {
 	InWorld(t, 6, 2, func(t *testing.T, w *World) {
 		phone := w.Phone()
 		publish := func() {
-			for range 8 {
+			for range 5*keyset.PackSize + 1 {
 				NextPeriod()
 				if _, err := phone.PublishMutes(w.Ctx, "", true); err == nil {
 					return

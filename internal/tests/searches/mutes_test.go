@@ -124,9 +124,10 @@ func TestFollowersOfAListHideWhomItsPublisherMutes(t *testing.T) {
 		w.Restart(follower)
 		w.Settle()
 		expectHeard(w, follower, api.Request{}, ana, own)
-		parts := w.FindAll(follower, "from:"+by, api.MaxLimit)
+		parts := w.FindAll(follower, "has:mutes from:"+by, api.MaxLimit)
 		Must(publisher.PublishMutes(w.Ctx, "", true))
-		if again := w.FindAll(follower, "from:"+by, api.MaxLimit); len(parts) != 3 || !slices.Equal(again, parts) {
+		again := w.FindAll(follower, "has:mutes from:"+by, api.MaxLimit)
+		if len(parts) != 2+10 || !slices.Equal(again, parts) {
 			t.Errorf("42 keys are in %d posts, and after a repeat in %q", len(parts), again)
 		}
 

@@ -200,7 +200,7 @@ func (m *purger) expect(what string, want fate, isShown bool) {
 }
 
 func (m *purger) expectFates() {
-	query := "from:" + hex.EncodeToString(m.secret[ed25519.SeedSize:])
+	query := fmt.Sprintf("from:%x OR (from:%[1]x %s)", m.secret[ed25519.SeedSize:], api.MuteListLabel)
 	answer := Must(m.Peers[1].Search(m.Ctx, api.Request{Query: query, Limit: api.MaxLimit}))
 	found := map[string]int{}
 	for _, post := range answer.Results {
