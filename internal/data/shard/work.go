@@ -17,11 +17,14 @@ func (m *Matcher) Weigh(r *posting.Record) (matches bool, work text.Work) {
 		if r.Kind != posting.Post || !m.Concerns(r.ID) || !m.query.Allows(r.Author) {
 			return false, 0
 		}
-		set := posting.SetOf(r.Text, r.Labels) // whose records only a query that names it finds
-		if m.query.MatchLabels(r.Labels) && (set == "" || slices.Contains(m.query.Traits(), set)) {
-			matches, work = m.query.Weigh(r.Text)
+		if set := posting.SetOf(r.Text, r.Labels); set != "" && !slices.Contains(m.query.Traits(), set) {
+			return false, labelWork * text.Work(len(r.Labels)) // only a query that names a set finds its records
 		}
-		return matches, work + labelWork*text.Work(len(r.Labels))
+		var textWork text.Work
+		if matches, work = m.query.WeighLabels(r.Labels, r.Text); matches {
+			matches, textWork = m.query.Weigh(r.Text)
+		}
+		return matches, work + textWork + labelWork*text.Work(len(r.Labels))
 	case Named, Extending, Resembling, Scattered:
 		_, ok := m.Rank(r)
 		return ok, m.RankWork(r)
