@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/text"
 )
@@ -15,6 +17,9 @@ func (m *Matcher) Weigh(r *posting.Record) (matches bool, work text.Work) {
 		if r.Kind != posting.Post || !m.Concerns(r.ID) || !m.query.Allows(r.Author) {
 			return false, 0
 		}
+		if set := posting.SetOf(r.Text, r.Labels); set != "" && !slices.Contains(m.query.Traits(), set) {
+			return false, labelWork * text.Work(len(r.Labels)) // only a query that names a set finds its records
+		}
 		var textWork text.Work
 		if matches, work = m.query.WeighLabels(r.Labels, r.Text); matches {
 			matches, textWork = m.query.Weigh(r.Text)
@@ -23,6 +28,8 @@ func (m *Matcher) Weigh(r *posting.Record) (matches bool, work text.Work) {
 	case Named, Extending, Resembling, Scattered:
 		_, ok := m.Rank(r)
 		return ok, m.RankWork(r)
+	case Feed:
+		return r.Kind == posting.Post && !r.IsSetRecord(), 0
 	default:
 		return r.Kind == posting.Post || r.Kind == posting.Profile, 0
 	}
