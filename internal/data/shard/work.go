@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/text"
 )
@@ -15,13 +17,19 @@ func (m *Matcher) Weigh(r *posting.Record) (matches bool, work text.Work) {
 		if r.Kind != posting.Post || !m.Concerns(r.ID) || !m.query.Allows(r.Author) {
 			return false, 0
 		}
-		if m.query.MatchLabels(r.Labels) {
-			matches, work = m.query.Weigh(r.Text)
+		if set := posting.SetOf(r.Text, r.Labels); set != "" && !slices.Contains(m.query.Traits(), set) {
+			return false, labelWork * text.Work(len(r.Labels)) // only a query that names a set finds its records
 		}
-		return matches, work + labelWork*text.Work(len(r.Labels))
+		var textWork text.Work
+		if matches, work = m.query.WeighLabels(r.Labels, r.Text); matches {
+			matches, textWork = m.query.Weigh(r.Text)
+		}
+		return matches, work + textWork + labelWork*text.Work(len(r.Labels))
 	case Named, Extending, Resembling, Scattered:
 		_, ok := m.Rank(r)
 		return ok, m.RankWork(r)
+	case Feed:
+		return r.Kind == posting.Post && !r.IsSetRecord(), 0
 	default:
 		return r.Kind == posting.Post || r.Kind == posting.Profile, 0
 	}
