@@ -52,7 +52,8 @@ func (c *counsel) note(route overlay.Route, first bool, within func(wire.Reach) 
 
 // relaysDue: some are known. Replicas that have been asked already are left to it, unless they are shielded or busy.
 func (g *gather) relaysDue(gathered) bool {
-	return len(g.counsel.spare) > 0 && !g.checksVotes && (!g.direct || !g.advised || g.counsel.shields > 0 || g.refusals() > 0)
+	wanted := !g.direct || !g.advised || g.counsel.shields > 0 || g.refusals() > 0
+	return wanted && len(g.counsel.spare) > 0 && !g.checksVotes
 }
 
 // askRelays keeps two requests out that are not late, since one relay in five is silent or cold.

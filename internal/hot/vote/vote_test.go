@@ -69,7 +69,8 @@ func TestHostileHoldersAndRelaysNeitherHideNorBringBack(t *testing.T) {
 		rng.Shuffle(len(b.Votes), func(i, j int) { b.Votes[i], b.Votes[j] = b.Votes[j], b.Votes[i] })
 		b.Votes = b.Votes[:Fewest+rng.IntN(4)]
 		o, ok := Count(b, shard.Posts, holders)
-		if !ok || !storm.IsGenuine(b) || noon.Sub(o.AsOf) > 10*time.Second || hostile == Fewest && len(o.Voters) < Conclusive {
+		needsCheck := hostile == Fewest && len(o.Voters) < Conclusive
+		if !ok || needsCheck || !storm.IsGenuine(b) || noon.Sub(o.AsOf) > 10*time.Second {
 			continue
 		}
 		if proven++; !slices.Contains(o.Results, saved) || slices.Contains(o.Results, deleted) {

@@ -13,7 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// expectOfCrowd has a crowd search for the word. No whole answer may be wrong, and most must be whole.
+// expectOfCrowd has a crowd search for the word. No whole answer may be wrong, and few may be flagged.
 func (w *world) expectOfCrowd(crowd []*device, want []string) {
 	var all, wrong, flagged atomic.Int64
 	throng(crowd, 6*time.Second, func(by *device) {
@@ -24,8 +24,8 @@ func (w *world) expectOfCrowd(crowd []*device, want []string) {
 			wrong.Add(1)
 		}
 	})
-	if w.Logf("%d of %d answers are flagged", flagged.Load(), all.Load()); wrong.Load() > 0 || 2*flagged.Load() > all.Load() {
-		w.Errorf("%d whole answers are wrong", wrong.Load())
+	if wrong.Load() > 0 || 20*flagged.Load() > all.Load() {
+		w.Errorf("of %d answers, %d are whole and wrong, and %d flagged", all.Load(), wrong.Load(), flagged.Load())
 	}
 }
 
@@ -60,7 +60,8 @@ func TestAHotPageIsWholeWhileThreeHoldersAreSilent(t *testing.T) {
 		members, crowd := w.from(wordShard().Position()), w.addCrowd(crowdSize)
 		var reads atomic.Int64
 		w.corrupt(members[:1], countReads(wordShard(), &reads))
-		w.corrupt(members[4:overlay.RoutePeers], shun(transport.ErrSilent, always, wire.ReadMethod.Code, wire.VoteMethod.Code))
+		silence := shun(transport.ErrSilent, always, wire.ReadMethod.Code, wire.VoteMethod.Code)
+		w.corrupt(members[4:overlay.RoutePeers], silence)
 		w.start()
 		saved := w.publish(3)
 		time.Sleep(due)

@@ -24,7 +24,7 @@ func (c *Canvass[T]) AwaitsContacts() bool {
 	return !c.Due(routes[0].Began.Add(c.TimeToAnswer()))
 }
 
-// AskAside asks one holder for references, unless it has been asked, and returns it. That is nil if no more may be asked.
+// AskAside asks one holder for references, unless it has been asked, and returns it, or nil if too many have.
 func (c *Canvass[T]) AskAside(holder peerid.Peer) *Respondent[T] {
 	to := Target{Peer: holder, Standby: true, Aside: true}
 	if c.find(to) == nil {

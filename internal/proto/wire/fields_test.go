@@ -16,7 +16,8 @@ var numbered = regexp.MustCompile(`^[1-9]\d*,keyasint,omitzero$`)
 
 func allMessages() []any {
 	messages := []any{
-		wire.Summons{Request: cbor.RawMessage{1}}, wire.Return{}, wire.Finding{}, wire.Precedent{}, wire.Testimony{}, jury.Ban{}, wire.Attestation{}, wire.Notice{},
+		wire.Summons{Request: cbor.RawMessage{1}}, wire.Return{}, wire.Finding{}, wire.Precedent{},
+		wire.Testimony{}, jury.Ban{}, wire.Attestation{}, wire.Notice{},
 		wire.Bring{}, wire.Brought{}, wire.CardsSaved{},
 		errand, advice, overlay.Greet{}, overlay.Greeted{}, overlay.WhereReply{}, overlay.Past{}, overlay.DialBack{}, overlay.Knock{},
 		overlay.Turn{}, overlay.TurnReply{}, overlay.Lookup{}, overlay.LookupReply{}, overlay.Vouch{}, overlay.VouchReply{},
