@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
@@ -68,36 +70,54 @@ func TestThreeReplicasHideNoHandover(t *testing.T) {
 	})
 }
 
+func (w *world) feignFold(liars int) (saved []string) {
+	w.lanesStayOpen = true
+	saved = w.plantLanes(time.Now().Add(-due), []spell{{2, 8, time.Millisecond}})
+	w.corrupt(w.replicas(wordShard())[:liars], claimFolds())
+	w.start()
+	return saved
+}
+
 func TestThreeReplicasFeignNoFold(t *testing.T) {
+	simulate(t, 12, func(w *world) { w.expect(w.feignFold(ring.Quorum)) })
+}
+
+func TestKnownBugFourReplicasFeignAFold(t *testing.T) {
 	simulate(t, 12, func(w *world) {
-		w.lanesStayOpen = true
-		saved := w.plantLanes(time.Now().Add(-due), []spell{{2, 8, time.Millisecond}})
-		w.corrupt(w.replicas(wordShard())[:ring.Quorum], claimFolds())
-		w.start()
-		w.expect(saved)
+		saved := w.feignFold(ring.Confirming)
+		knownbug.Always(w.T, func() error { return w.silentlyWrong(saved[:min(len(saved), api.DefaultLimit)]) })
 	})
 }
 
+func (w *world) feignOutline(liars int) error {
+	crowd := w.addCrowd(crowdSize)
+	post := must(w.signerOf(w.writer).Post(time.Now().Add(-time.Hour), word))
+	w.plantIn(wordShard(), post)
+	w.corrupt(w.replicas(wordShard())[:liars], onPages(func(_ *agent, _ *wire.Read, page *wire.Page) {
+		if page.Since != 0 {
+			page.Since = posting.OrderAt(time.Now())
+		}
+	}))
+	w.start()
+	throng(crowd, 5*time.Second, func(by *device) { w.search(by, word) })
+	outlining := func(isTrue bool) int {
+		return w.advising(wire.Errand{Query: 1}, func(a wire.Advice) bool {
+			return a.Outline != nil && isTrue == (a.Outline.Since <= post.ID.Order())
+		})
+	}
+	if misled, right := outlining(false), outlining(true); misled > 0 || right == 0 {
+		return fmt.Errorf("%d contacts call the word younger than its post, and %d have a true outline", misled, right)
+	}
+	return nil
+}
+
 func TestThreeReplicasFeignNoOutline(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) { w.check(w.feignOutline(ring.Quorum)) })
+}
+
+func TestKnownBugFourReplicasFeignAnOutline(t *testing.T) {
 	simulate(t, relayNetwork, func(w *world) {
-		crowd := w.addCrowd(crowdSize)
-		post := must(w.signerOf(w.writer).Post(time.Now().Add(-time.Hour), word))
-		w.plantIn(wordShard(), post)
-		w.corrupt(w.replicas(wordShard())[:ring.Quorum], onPages(func(_ *agent, _ *wire.Read, page *wire.Page) {
-			if page.Since != 0 {
-				page.Since = posting.OrderAt(time.Now())
-			}
-		}))
-		w.start()
-		throng(crowd, 5*time.Second, func(by *device) { w.search(by, word) })
-		outlining := func(isTrue bool) int {
-			return w.advising(wire.Errand{Query: 1}, func(a wire.Advice) bool {
-				return a.Outline != nil && isTrue == (a.Outline.Since <= post.ID.Order())
-			})
-		}
-		if misled, right := outlining(false), outlining(true); misled > 0 || right == 0 {
-			w.Errorf("%d contacts say that the word is younger than its post, and %d have a true outline", misled, right)
-		}
+		knownbug.Always(w.T, func() error { return w.feignOutline(ring.Confirming) })
 	})
 }
 
