@@ -1,11 +1,21 @@
 package node
 
-import "context"
+import (
+	"context"
+	"errors"
 
-// Shutdown closes the peer once the others can spare it, or when ctx ends.
+	"github.com/murmur-search/murmur/internal/disk/store"
+)
+
+// ErrLastCopy means that a peer has stopped, and found no other that has all of its posts.
+var ErrLastCopy = errors.New("the peer has stopped, but may have the last copy of some posts: " +
+	"it reached no other holder, so keep its folder and start it again")
+
+// Shutdown closes the peer once the others can spare it, or when ctx ends. It may return ErrLastCopy.
 func (n *Node) Shutdown(ctx context.Context) error {
-	if n.replica != nil && ctx.Err() == nil {
-		n.client.Overlay.Linger(ctx, n.replica.Duties)
+	if n.replica != nil && ctx.Err() == nil &&
+		n.client.Overlay.Linger(ctx, n.replica.Duties) && n.cfg.Store.Count(store.Postings) > 0 {
+		return errors.Join(ErrLastCopy, n.Close())
 	}
 	return n.Close()
 }

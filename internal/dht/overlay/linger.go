@@ -10,7 +10,8 @@ import (
 )
 
 // Linger returns once the network can bear this peer's stop, or will not be helped by waiting.
-func (o *Overlay) Linger(ctx context.Context, duties func(context.Context) standing.Duties) {
+// It reports whether the peer may leave with a range's very last copy, from a network that is not being stopped.
+func (o *Overlay) Linger(ctx context.Context, duties func(context.Context) standing.Duties) (takesLastCopy bool) {
 	since, deadline := o.clock.Now().UnixMilli(), time.Now().Add(standing.StopPatience)
 	announced := map[standing.Verdict]bool{}
 	lastCopies, fewest := false, math.MaxInt
@@ -23,10 +24,10 @@ func (o *Overlay) Linger(ctx context.Context, duties func(context.Context) stand
 				fewest, deadline = f.Size(), time.Now().Add(standing.StopPatience)
 			}
 			verdict = o.takeFarewell(ctx, f)
-			lastCopies = f.HasLastCopies()
+			lastCopies, takesLastCopy = f.HasLastCopies(), f.HasOnlyCopy()
 		}
 		if verdict == standing.Spared {
-			return
+			return false
 		}
 		// Nor does a wait for copies end while the others find their levels again after a cut.
 		mayBeCut := lastCopies && (announced[standing.Holding] || announced[standing.Stranded]) && !o.mostAreStopping()
@@ -48,6 +49,7 @@ func (o *Overlay) Linger(ctx context.Context, duties func(context.Context) stand
 	if lastCopies {
 		o.log.Warn("this peer may have one of the last copies of some posts, so keep its folder and start it again")
 	}
+	return takesLastCopy && !o.mostAreStopping()
 }
 
 var reasonsToRunOn = map[standing.Verdict]string{

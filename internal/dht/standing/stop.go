@@ -223,6 +223,11 @@ func (f *Farewell) HasLastCopies() bool {
 	return slices.ContainsFunc(f.duties.Copies, short)
 }
 
+// HasOnlyCopy reports whether no whole copy of some range is known to outlast this peer's.
+func (f *Farewell) HasOnlyCopy() bool {
+	return slices.ContainsFunc(f.duties.Copies, func(holders []peerid.ID) bool { return f.outlasting(holders) == 0 })
+}
+
 func (f *Farewell) outlasting(holders []peerid.ID) int {
 	return f.others(func(v *voter) bool { return v.heard && slices.Contains(holders, v.ID) })
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/ring"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
@@ -166,7 +165,7 @@ func TestHoldersThatAreRestartedAndStoppedDuringACutWaitForItsEnd(t *testing.T) 
 }
 
 // The peer hears nothing, just as in TestAPeerThatIsCutOffWithNoLastCopyStopsAtOnce, where its fellows run on.
-func TestKnownBugAPeerThatReachesNobodyStopsWithTheLastCopy(t *testing.T) {
+func TestAPeerThatReachesNobodyFailsItsStop(t *testing.T) {
 	OverDays(t, 16, 0, func(t *testing.T, c *Calendar) {
 		ranked := c.RankedAt("ferry")
 		c.Save(ranked[1], api.Draft{Text: "ferry"})
@@ -174,14 +173,9 @@ func TestKnownBugAPeerThatReachesNobodyStopsWithTheLastCopy(t *testing.T) {
 		c.KillAll(ranked[:7])
 		Offline(ranked[0], true)
 		c.Start(ranked[0])
-		knownbug.Always(t, func() error {
-			ctx, cancel := context.WithTimeout(c.Ctx, time.Minute)
-			defer cancel()
-			Must(0, ranked[0].Shutdown(ctx))
-			if ranked[0].Up = false; ctx.Err() == nil && entriesOf(ranked[0], "ferry") > 0 {
-				return errors.New("it has stopped, and no running peer has the post")
-			}
-			return nil
-		})
+		err := ranked[0].Shutdown(c.Ctx)
+		if ranked[0].Up = false; !errors.Is(err, node.ErrLastCopy) {
+			t.Errorf("no running peer has the post, and the stop gives %v", err)
+		}
 	})
 }
