@@ -62,7 +62,7 @@ func (s Signer) Post(at time.Time, text string) (*Record, error) {
 	f := postFields{textRules: TextRules, epoch: s.epoch, nonce: s.nonce(), payload: s.payload}
 	f.labels = []byte(strings.Join(s.labels, labelSeparator))
 	f.body = binary.BigEndian.AppendUint64(nil, OrderAt(at))
-	salt := hmac.New(sha256.New, s.Secret.Seed())
+	salt := hmac.New(sha256.New, s.saltKey())
 	for _, part := range [][]byte{f.body, []byte(text), f.payload, f.labels} {
 		salt.Write(part)
 	}
