@@ -154,7 +154,7 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 		// A contact that invents lanes can choose some in which its accomplices are a quorum.
 		bare := w.write.Hinted && round.Bare(stored)
 		h.unconfirmed = bare && quorum.Count(answers, comesTo(wire.Unconfirmed)) >= ring.Replicas-ring.Quorum
-		h.saved = len(stored) >= ring.Quorum && !h.unconfirmed
+		h.saved = quorum.Saves(stored) && !h.unconfirmed
 		if h.saved && bare && round.AwaitsMore() {
 			h.saved = false
 			continue
