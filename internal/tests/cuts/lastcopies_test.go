@@ -154,7 +154,7 @@ func TestHoldersThatAreRestartedAndStoppedDuringACutWaitForItsEnd(t *testing.T) 
 		for _, p := range ranked[:5] {
 			c.Start(p)
 		}
-		if took := shutDown(c.World, ranked[:5], true); took < time.Minute {
+		if took := shutDown(c.World, ranked[:5], true, node.ErrLastCopy); took < time.Minute {
 			c.T.Fatalf("all had stopped after %v", took)
 		}
 		time.Sleep(time.Minute)

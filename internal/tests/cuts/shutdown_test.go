@@ -2,8 +2,10 @@ package cuts_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -15,12 +17,18 @@ import (
 )
 
 // shutDown stops peers as a signal does, together or each as soon as the last has gone. It returns how long that took.
-func shutDown(w *World, peers []*Peer, together bool) time.Duration {
+// A stop may fail only with one of the allowed errors.
+func shutDown(w *World, peers []*Peer, together bool, allowed ...error) time.Duration {
 	began := time.Now()
 	var stops sync.WaitGroup
 	for _, p := range peers {
 		p.Up = false
-		if stops.Go(func() { Must(0, p.Shutdown(w.Ctx)) }); !together {
+		stops.Go(func() {
+			if err := p.Shutdown(w.Ctx); !slices.ContainsFunc(allowed, func(e error) bool { return errors.Is(err, e) }) {
+				Must(0, err)
+			}
+		})
+		if !together {
 			stops.Wait()
 		}
 	}
