@@ -21,12 +21,17 @@ func (g *gate) ration(author posting.Key, period uint64, role Role) uint32 {
 	return uint32(g.r.Rules.Rate)
 }
 
-// rationFor is ration for a claim. A lapsed permit keeps half of the slots, so that its pending writes
-// are still saved, and whoever has it can no longer keep the author's posts out.
+// rationFor is ration for a verified claim. A lapsed permit gets no slot while its author writes by other means.
+// Otherwise it gets half, so that its pending writes are still saved and the author's first posts find room.
 func (g *gate) rationFor(claim *posting.Record, role Role) uint32 {
-	ration := g.ration(claim.Author, claim.ID.Slot().Period, role)
-	if claim.HasLapsedPermit(g.r.Clock.Now()) {
-		return ration - ration/2
+	period := claim.ID.Slot().Period
+	ration := g.ration(claim.Author, period, role)
+	if !claim.HasLapsedPermit(g.r.Clock.Now()) {
+		g.claimants.active().Add(claim.Author, period)
+		return ration
 	}
-	return ration
+	if last, ok := g.claimants.active().Peek(claim.Author); ok && last+1 >= period {
+		return 0
+	}
+	return ration - ration/2
 }

@@ -31,12 +31,17 @@ func appOn(peer api.Peer) api.Peer {
 
 // afterAnOldPermitsBurst runs a test in the period in which a permit of a month ago has taken all that it can.
 func afterAnOldPermitsBurst(t *testing.T, test func(t *testing.T, w *World)) {
+	afterOldWrites(t, permitRate, test)
+}
+
+// afterOldWrites is the same for any number of writes. The peer takes one period's worth in each.
+func afterOldWrites(t *testing.T, writes int, test func(t *testing.T, w *World)) {
 	InWorld(t, 0, permitRate, func(t *testing.T, w *World) {
 		c := &Calendar{World: w}
 		w.Tune = c.SetClock
 		w.Grow(5)
 		old := &hoarder{Peer: w.Peers[0]}
-		for i := range permitRate {
+		for i := range writes {
 			Must(appOn(old).Publish(w.Ctx, api.Draft{Text: fmt.Sprint("ferry ", i)}))
 		}
 		c.SuspendFor(30 * 24 * time.Hour)
@@ -44,8 +49,12 @@ func afterAnOldPermitsBurst(t *testing.T, test func(t *testing.T, w *World)) {
 		time.Sleep(5 * time.Minute)
 		period := w.Peers[0].Rules().Period
 		time.Sleep(time.Until(wire.PeriodEnd(wire.PeriodAt(time.Now(), period), period)) + time.Second)
-		for _, signed := range old.kept {
+		for _, signed := range old.kept[:permitRate] {
 			Must(old.Peer.Submit(w.Ctx, signed))
+		}
+		for i, signed := range old.kept[permitRate:] {
+			later := time.AfterFunc(time.Duration(i/permitRate+1)*period, func() { _, _ = old.Peer.Submit(w.Ctx, signed) })
+			defer later.Stop()
 		}
 		test(t, w)
 	})
@@ -90,6 +99,22 @@ func TestWritesThatWaitUnderALapsedPermitLeaveTheOtherSlotsFree(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		if found := Must(w.Peers[2].Search(w.Ctx, api.Request{Query: "ferry"})).Results; len(found) != permitRate {
 			t.Errorf("with a new permit, %d posts are saved in the period", len(found))
+		}
+	})
+}
+
+// The holder of the old permit has writes enough to claim slots in every period.
+func TestALapsedPermitTakesNoSlotFromAnAuthorWhoIsWriting(t *testing.T) {
+	afterOldWrites(t, 4*permitRate, func(t *testing.T, w *World) {
+		app, period := appOn(w.Peers[1]), w.Peers[0].Rules().Period
+		Must(app.Publish(w.Ctx, api.Draft{Text: "tide"}))
+		for range 2 {
+			time.Sleep(time.Until(wire.PeriodEnd(wire.PeriodAt(time.Now(), period), period)) + period/2)
+			for i := range permitRate {
+				if receipt, err := app.Publish(w.Ctx, api.Draft{Text: "tide"}); receipt.State != api.Saved {
+					t.Fatalf("the app's post %d is %q: %v", i, receipt.State, err)
+				}
+			}
 		}
 	})
 }
