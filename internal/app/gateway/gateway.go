@@ -32,9 +32,10 @@ type Peer interface {
 	Verify(signed api.Prepared) (*posting.Record, error)
 	// HasTaken reports whether such a write, or its request, is known to be pending or made.
 	HasTaken(record *posting.Record, requestID string) bool
-	// HasRequest reports whether a request id has made a post of this one's author. RequestIDs counts all such.
+	// HasRequest reports whether a request id has made a post of this one's author.
 	HasRequest(post *posting.Record, requestID string) bool
-	RequestIDs() int
+	// ForgetRequestIDs erases those whose posts are dated before a time, and counts the rest.
+	ForgetRequestIDs(before time.Time) (kept int)
 	// MakeRoom frees disk, and loses no pending write.
 	MakeRoom() error
 }

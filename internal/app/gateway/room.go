@@ -5,40 +5,61 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/client/publish"
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
-// maxRequestIDs take about half of the disk. None is forgotten, or its repeat would make a second post.
-const maxRequestIDs = 1_000_000
+const (
+	// maxRequestIDs take about half of the disk.
+	maxRequestIDs = 1_000_000
+	// requestIDLife is the least time for which a repeat makes no second post. Older ids go only when room is short.
+	requestIDLife = 30 * 24 * time.Hour
+	// countEvery keeps refused callers from making the gateway read all of its ids again and again.
+	countEvery = time.Hour
+)
 
 var errNoRoomForID = api.Errorf(api.ErrDiskFull,
 	"the gateway has no room for more request ids; send the post with a time instead, which is as safe to repeat")
 
 // room keeps what callers leave behind from filling the disk or the outbox for good.
 type room struct {
-	peer    Peer
-	idsLeft func() *atomic.Int64
+	peer Peer
+	ids  *requestIDs
+}
+
+// requestIDs keeps their number under a limit.
+type requestIDs struct {
+	limit    int64
+	kept     atomic.Int64
+	first    sync.Once
+	recounts rate.Sometimes
 }
 
 func newRoom(peer Peer) room {
-	return room{peer, sync.OnceValue(func() *atomic.Int64 {
-		left := new(atomic.Int64)
-		left.Store(int64(maxRequestIDs - peer.RequestIDs()))
-		return left
-	})}
+	return room{peer, &requestIDs{limit: maxRequestIDs, recounts: rate.Sometimes{Interval: countEvery}}}
+}
+
+func (r room) hasRoomForID() bool {
+	count := func(forgetBefore time.Time) { r.ids.kept.Store(int64(r.peer.ForgetRequestIDs(forgetBefore))) }
+	if r.ids.first.Do(func() { count(time.Time{}) }); r.ids.kept.Load() >= r.ids.limit {
+		r.ids.recounts.Do(func() { count(time.Now().Add(-requestIDLife)) })
+	}
+	return r.ids.kept.Load() < r.ids.limit
 }
 
 func (r room) submit(ctx context.Context, signed api.Prepared, record *posting.Record) (api.Outcome, error) {
 	if signed.RequestID != "" && record.Kind == posting.Post && !r.peer.HasRequest(record, signed.RequestID) {
-		if r.idsLeft().Load() <= 0 {
+		if !r.hasRoomForID() {
 			return api.Outcome{}, errNoRoomForID
 		}
 		defer func() {
 			if r.peer.HasTaken(record, signed.RequestID) {
-				r.idsLeft().Add(-1)
+				r.ids.kept.Add(1)
 			}
 		}()
 	}

@@ -64,7 +64,7 @@ func TestAGatewayThatMakesRoomLosesNoPendingWriteAndDoublesNoPost(t *testing.T) 
 	world.InWorld(t, 5, 100, func(t *testing.T, w *world.World) {
 		peer := w.Phone()
 		gateway := newThrifty(peer.Node, newCallers(nil))
-		gateway.room.idsLeft().Store(1)
+		gateway.room.ids.limit = 1
 		early, fromEarly := guest(w, gateway, 1)
 		late, fromLate := guest(w, gateway, 2)
 		draft := api.Draft{Text: "ferry", RequestID: "one"}

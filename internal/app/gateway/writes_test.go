@@ -14,9 +14,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/disk/metakey"
 	"github.com/murmur-search/murmur/internal/disk/store"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
 )
@@ -92,17 +90,25 @@ func TestAFullGatewayMakesRoom(t *testing.T) {
 	world.InWorld(t, 5, 100, func(_ *testing.T, w *world.World) { postOnSmallStore(w, 20) })
 }
 
-// To forget one would let its repeat make a second post.
-func TestKnownBugAFullGatewayKeepsEveryRequestID(t *testing.T) {
+func TestAGatewayWithNoRoomForARequestIDForgetsThoseOfAMonthAgo(t *testing.T) {
 	world.InWorld(t, 5, 100, func(t *testing.T, w *world.World) {
-		const posts = 20
-		small := postOnSmallStore(w, posts)
-		knownbug.Always(t, func() error {
-			if store.Peek(small, func(tx store.Reader) int { return entries(tx, store.Meta, metakey.RequestPrefix) }) == posts {
-				return errors.New("none is forgotten, so a million of them leave no room for another")
+		gateway := newThrifty(w.Phone().Node, newCallers(nil))
+		gateway.room.ids.limit = 2
+		app, from := guest(w, gateway, 1)
+		drafts := []api.Draft{
+			{Text: "old", RequestID: "old", Time: time.Now().Add(-requestIDLife - time.Hour)},
+			{Text: "recent", RequestID: "recent"},
+			{Text: "new", RequestID: "new"},
+		}
+		var ids []string
+		for _, draft := range drafts {
+			ids = append(ids, world.Must(app.Publish(from, draft)).ID)
+		}
+		for i := 1; i < len(drafts); i++ {
+			if again := world.Must(app.Publish(from, drafts[i])); again.ID != ids[i] {
+				t.Errorf("the repeat of %q has made another post", drafts[i].Text)
 			}
-			return nil
-		})
+		}
 	})
 }
 

@@ -1,7 +1,10 @@
 package account
 
 import (
+	"bytes"
 	"cmp"
+	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/client/publish"
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -27,14 +30,23 @@ func (s submitters) add(key posting.Key, change int) {
 	s <- counts
 }
 
-// RequestIDs counts those that have made posts here.
-func (a *Account) RequestIDs() int {
-	return store.Peek(a.store, func(tx store.Reader) (count int) {
-		for range store.Under(tx, store.Meta, []byte(metakey.RequestPrefix)) {
-			count++
+// ForgetRequestIDs is for a gateway. It erases those whose posts are dated before a time, and counts the rest.
+func (a *Account) ForgetRequestIDs(before time.Time) (kept int) {
+	const perCommit = 1000 // which the store's reserve has room for
+	old := store.Peek(a.store, func(tx store.Reader) (keys [][]byte) {
+		for key, made := range store.Under(tx, store.Meta, []byte(metakey.RequestPrefix)) {
+			if kept++; len(made) >= len(posting.ID{}) && posting.ID(made).Time().Before(before) {
+				keys = append(keys, bytes.Clone(key))
+			}
 		}
-		return count
+		return keys
 	})
+	for keys := range slices.Chunk(old, perCommit) {
+		if store.UpdateFromReserve(a.store, func(w store.Writer) error { return deleteAll(w, store.Meta, keys) }) == nil {
+			kept -= len(keys)
+		}
+	}
+	return kept
 }
 
 // MakeRoom is for a gateway, whose store strangers fill. It erases the older half of the receipts, and each key that
