@@ -164,19 +164,22 @@ function forThisRun() {
  * @param {string} [options.network] the id that `murmur status` shows. The default is the gateway's word.
  * @param {CryptoKeyPair} [options.keys] an Ed25519 key pair, with which to write
  * @param {Memory} [options.memory] keeps the newest version of each profile seen. The default is localStorage, if any.
+ * @param {string} [options.second] another operator's gateway. Writes go through both, and are saved once both say so.
  */
-export async function connect(url, { network, keys, memory = globalThis.localStorage ?? forThisRun() } = {}) {
+export async function connect(url, { network, keys, second, memory = globalThis.localStorage ?? forThisRun() } = {}) {
   const base = url.replace(/\/+$/, "");
   const status = await requestJSON(`${base}/v1/status`);
   if (network && network !== status.network) throw invalid("the gateway is of another network");
   const key = keys && hexOf(new Uint8Array(await crypto.subtle.exportKey("raw", keys.publicKey)));
-  return new Gateway(base, status.network, memory, key, keys?.privateKey);
+  const other = second ? await connect(second, { network: status.network, keys, memory }) : undefined;
+  return new Gateway(base, status.network, memory, key, keys?.privateKey, other);
 }
 
 export class Gateway {
   #base;
   #memory;
   #secret;
+  #second;
   /** @type {Map<string, {keys: string[], areAll: boolean, askedAt: number}>} */
   #bearers = new Map();
 
@@ -187,8 +190,10 @@ export class Gateway {
    * @param {Memory} memory
    * @param {string} [key]
    * @param {CryptoKey} [secret]
+   * @param {Gateway} [second]
    */
-  constructor(base, network, memory, key, secret) {
+  constructor(base, network, memory, key, secret, second) {
+    this.#second = second;
     this.#base = base;
     this.#memory = memory;
     this.#secret = secret;
@@ -300,7 +305,9 @@ export class Gateway {
    */
   receipt = async (id) => {
     const { state, held } = await this.#get(`/v1/posts/${encodeURIComponent(id)}`);
-    return { state, id, ...(held && { held }) };
+    const other = await this.#second?.receipt(id);
+    const cause = held ?? other?.held;
+    return { state: agreed(state, other?.state), id, ...(cause && { held: cause }) };
   };
 
   /**
@@ -374,21 +381,48 @@ export class Gateway {
    * @param {(record: Record) => boolean} isAsAsked
    */
   async #write(write, kind, isAsAsked) {
-    const secret = this.#secret;
-    if (!secret) throw invalid("writing needs the option keys");
-    const prepared = await this.#send("/v1/writes/prepare", { key: this.key, ...write });
-    const [signed, permit, ...others] = /** @type {string[]} */ (prepared.messages).map(bytesOf);
+    if (!this.#secret) throw invalid("writing needs the option keys");
+    const prepared = await this.#prepare(write);
+    const signed = bytesOf(prepared.messages[0]);
     const record = this.#read(signed, kind);
-    if (record.author !== this.key || !isAsAsked(record) || others.length > 0) {
+    if (record.author !== this.key || !isAsAsked(record)) {
       throw forged("asked for a signature of something else, or this device's clock is over an hour off");
     }
-    if (permit && !this.#isPermit(permit)) {
+    const outcome = await this.#submit(prepared);
+    const second = this.#second;
+    if (!second) return { outcome, signed, record };
+    // The same record goes to the second under its own permit, so that one honest gateway is enough to save it.
+    const { state } = await withinTheRate(async () => {
+      const [, ...permit] = (await second.#prepare(write)).messages;
+      return second.#submit({ ...prepared, messages: [prepared.messages[0], ...permit] });
+    }).catch(({ message }) => {
+      const said = `the first gateway says ${outcome.state}, and the second has failed: ${message}`;
+      throw new MurmurError({ code: "unconfirmed", message: said });
+    });
+    return { outcome: { ...outcome, state: agreed(outcome.state, state) }, signed, record };
+  }
+
+  /**
+   * Returns a record, still to be checked, and after it this week's permit if the gateway lacks that.
+   * @param {object} write
+   * @returns {Promise<{messages: string[]}>}
+   */
+  async #prepare(write) {
+    const prepared = await this.#send("/v1/writes/prepare", { key: this.key, ...write });
+    const [, permit, ...others] = prepared.messages;
+    if (others.length > 0 || (permit !== undefined && !this.#isPermit(bytesOf(permit)))) {
       throw forged("asked for something other than this week's permit, and probably needs an upgrade");
     }
-    /** @type {(message: Uint8Array<ArrayBuffer>) => Promise<string>} */
-    const sign = async (message) => base64Of(new Uint8Array(await crypto.subtle.sign("Ed25519", secret, message)));
-    const signatures = await Promise.all((permit ? [signed, permit] : [signed]).map(sign));
-    return { outcome: await this.#send("/v1/writes", { ...prepared, signatures }), record };
+    return prepared;
+  }
+
+  /** @param {{messages: string[]}} prepared */
+  async #submit(prepared) {
+    const secret = /** @type {CryptoKey} */ (this.#secret);
+    /** @type {(message: string) => Promise<string>} */
+    const sign = async (message) =>
+      base64Of(new Uint8Array(await crypto.subtle.sign("Ed25519", secret, bytesOf(message))));
+    return this.#send("/v1/writes", { ...prepared, signatures: await Promise.all(prepared.messages.map(sign)) });
   }
 
   /**
@@ -514,6 +548,12 @@ export class Gateway {
     return version >= seen;
   }
 }
+
+/**
+ * A write is pending until both gateways, if there are two, say the same of it.
+ * @type {(first: Receipt["state"], second?: Receipt["state"]) => Receipt["state"]}
+ */
+const agreed = (first, second = first) => (first === second ? first : "pending");
 
 /**
  * Leaves out what was not asked for. An answer that had any such result is not to be taken as whole.

@@ -1,4 +1,4 @@
-// Runs against the gateway in $MURMUR_GATEWAY, which cmd/murmur's tests start.
+// Runs against the gateways in $MURMUR_GATEWAY and $MURMUR_SECOND_GATEWAY, which cmd/murmur's tests start.
 // A lying one is that with its replies changed.
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
@@ -217,7 +217,34 @@ test("nothing is signed but what was asked for", async (t) => {
   assert.equal(signing.mock.callCount(), 0);
 });
 
-test("known bug: a gateway that drops a post cannot be told from one that has saved it", async () => {
+test("with a second gateway, a write that one of them drops is saved all the same", async () => {
+  const second = String(process.env.MURMUR_SECOND_GATEWAY);
+  const eve = await connect(url, { keys: await newKeys(), second });
+  for (const liar of ["nobody", url, second]) {
+    caller++;
+    lying(async (path, init) =>
+      path.startsWith(`${liar}/`) && !path.endsWith("/prepare")
+        ? Response.json({ state: "saved" })
+        : honestFetch(path, init),
+    );
+    /** @type {(write: () => Promise<{state: string}>) => Promise<void>} */
+    const untilSaved = async (write) => {
+      while ((await write()).state !== "saved") await new Promise((resolve) => setTimeout(resolve, 1000));
+    };
+    const [kept, gone] = [await eve.publish({ text: "kept" }), await eve.publish({ text: "gone" })];
+    for (const { id } of [kept, gone]) await untilSaved(() => eve.receipt(id));
+    await untilSaved(() => eve.delete(gone.id));
+    const bio = `not ${liar}`;
+    await untilSaved(() => eve.setProfile({ username: "eve", bio }));
+    lying(honestFetch);
+    const shown = [await ann.post(kept.id), await ann.post(gone.id)].map(({ results }) => results.length);
+    assert.deepEqual([shown, (await ann.profile(String(eve.key))).results[0].bio], [[1, 0], bio]);
+  }
+  lying(async (path, init) => (path.startsWith(`${second}/`) ? Response.error() : honestFetch(path, init)));
+  await assert.rejects(eve.publish({ text: "unheard" }), { code: "unconfirmed" });
+});
+
+test("a lone gateway that drops a post cannot be told from one that has saved it", async () => {
   /** @type {RequestInit | undefined} */
   let kept;
   lying(async (path, init) => {

@@ -44,8 +44,10 @@ func TestTheJavaScriptModuleUsesAGatewayAndCatchesItsLies(t *testing.T) {
 		t.Skip("needs Node.js")
 	}
 	_, gateway := newGateway(t)
+	_, second := newGateway(t)
 	node := exec.CommandContext(t.Context(), "node", "../../js/murmur.test.mjs")
-	node.Env = append(os.Environ(), "MURMUR_GATEWAY=http://"+gateway.Address())
+	node.Env = append(os.Environ(), "MURMUR_GATEWAY=http://"+gateway.Address(),
+		"MURMUR_SECOND_GATEWAY=http://"+second.Address())
 	if output, err := node.CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}
