@@ -9,7 +9,7 @@ import (
 
 // ErrLastCopy means that a peer has stopped, and found no other that has all of its posts.
 var ErrLastCopy = errors.New("the peer has stopped, but may have the last copy of some posts: " +
-	"it reached no other holder, so keep its folder and start it again")
+	"it could confirm no other, so keep its folder and start it again")
 
 // Shutdown closes the peer once the others can spare it, or when ctx ends. It may return ErrLastCopy.
 func (n *Node) Shutdown(ctx context.Context) error {
