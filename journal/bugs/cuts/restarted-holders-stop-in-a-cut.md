@@ -10,7 +10,7 @@
 
 **Cost.** If a minority of a stopped network is started and stopped again, a peer may wait for a second signal, as it does after most have crashed.
 
-**Left.** A lone peer that reaches nobody takes its silent fellows to run on, and exits with a warning even if all are dead. It hears the same in both cases: `TestKnownBugAPeerThatReachesNobodyStopsWithTheLastCopy` and `TestAPeerThatIsCutOffWithNoLastCopyStopsAtOnce`.
+**Left.** A lone peer that reaches nobody takes its silent fellows to run on, and exits even if all are dead, though [now with an error](../../decisions/failing-a-stop.md). It hears the same in both cases: `TestAPeerThatReachesNobodyFailsItsStop` and `TestAPeerThatIsCutOffWithNoLastCopyStopsAtOnce`.
 A last holder that was stopped at its start within reach of the others did hand its post on, in one run.
 
 **Test.** `TestHoldersThatAreRestartedAndStoppedDuringACutWaitForItsEnd` fails without the fix.

@@ -1,3 +1,5 @@
+Replaced by [a quorum that spans two machines](../decisions/quorum-of-two-machines.md).
+
 # Three peers on one machine were a whole quorum
 
 Open. The fix below was built and passed its own tests, but is not in the product: it has had no full run, and would break networks that are started on one LAN address.

@@ -1,0 +1,20 @@
+# A quorum spans two machines, if its set does
+
+**Problem.** On a private network a place follows from the key alone, so three peers on one machine could be all that had a post which was called saved.
+In a set of three such peers and two others, that was so for one post of ten with no fault at all, and for the next while the two were offline.
+
+**Decision.** A writer counts a write as saved only if its acknowledgements come from two IP addresses, or the whole set has one. All of loopback is one address.
+Public networks take one member from each subnet, so nothing changes there.
+
+| Rejected | Why |
+|---|---|
+| [At most two members on a machine](../replaced/three-peers-on-one-machine.md) | A trial on one LAN address saves nothing without a new flag. |
+| Counting an address once | Three machines behind one router, and two elsewhere, would need both of the two. And no trial would save. |
+| A hash of the boot id | It would see through several addresses of one machine. But the writer must also know the machines of replicas that are silent, so routes and tables would have to carry it. |
+| Sets that skip a machine's third member | It would also spread sets that have five on one machine. But who is a replica would then depend on addresses, which change, in the rules that everything else rests on. |
+
+**Cost.** If three replicas share an address and both others are silent, a write waits until those are evicted. Otherwise it waits for a fourth acknowledgement in one such write of ten.
+
+**Left.** Once they are evicted the set is one machine's, and saves. So does a set whose five replicas share a machine from the start: that looks like a trial. Any one replica's word that the set is on one machine is taken, or a liar could hold writes up.
+
+**Tests.** `TestThreePeersOnOneMachineAreNotAllThatSaveAPost`, `TestANetworkOnOnePrivateAddressSaves`.
