@@ -2,6 +2,7 @@ package cuts_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/dht/standing"
 	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/node"
 )
 
 func TestStoppingMostOfASmallNetworkFlagsNoAnswer(t *testing.T) {
@@ -74,8 +76,9 @@ func TestAPeerThatStartsBeforeItsStoppedFellowsStopsAtOnce(t *testing.T) {
 					w.Start(p)
 					time.Sleep(20 * time.Second)
 					ctx, cancel := context.WithTimeout(w.Ctx, 10*time.Second)
-					if Must(0, p.Shutdown(ctx)); ctx.Err() != nil {
-						t.Errorf("peer %d runs on", i)
+					// Its fellows are stopped, so it may well have the last copy.
+					if err := p.Shutdown(ctx); ctx.Err() != nil || err != nil && !errors.Is(err, node.ErrLastCopy) {
+						t.Errorf("peer %d runs on, or fails: %v", i, err)
 					}
 					p.Up = false
 					cancel()
