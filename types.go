@@ -62,6 +62,8 @@ type (
 	EventKind = api.EventKind
 	// Profile is a verified result of a people search.
 	Profile = api.Profile
+	// SignedVersion is one of the versions that a merged Profile has its fields from.
+	SignedVersion = api.SignedVersion
 	// Trend is a hashtag that is busy now.
 	Trend = api.Trend
 	// Mutes are the keys that an identity has muted itself, and the lists that it follows.

@@ -20,7 +20,10 @@ import { fold } from "./words.mjs";
 /** @typedef {{signed: string, signature: string}} Signed in base64, as is every payload */
 /** @typedef {Signed & {id: string, author: string, time: string, text: string, labels: string[], payload: string}} Post */
 /** @typedef {{username: string, display_name?: string, bio?: string, payload?: string}} ProfileDraft */
-/** @typedef {Signed & Required<ProfileDraft> & {key: string, version: number}} Profile */
+/**
+ * counters has one for each field, and version is the highest. merged are the other versions that fields are from.
+ * @typedef {Signed & Required<ProfileDraft> & {key: string, version: number, counters: number[], merged: Signed[]}} Profile
+ */
 /** @typedef {{state: "saved" | "pending" | "deleted", id: string, held?: string}} Receipt */
 /** @typedef {{since?: string, until?: string, only_late?: boolean}} Span */
 /** @typedef {{limit?: number, cursor?: string}} Page */
@@ -333,16 +336,17 @@ export class Gateway {
     const typed = username.replace(/^[\s\x85]+|[\s\x85]+$/g, "");
     const wanted = { username: typed.replace(/^@/, ""), display_name, bio, payload: canonical(payload) };
     const write = { profile: draft ? { ...wanted, username: typed } : { remove: true } };
-    const seen = this.#seen(String(this.key));
+    const seen = Math.max(...this.#seen(String(this.key)));
     const { outcome, record } = await this.#write(write, kinds.profile, (record) => {
-      const { version, ...fields } = readProfile(record);
+      const { version, counters, ...fields } = readProfile(record);
       // No later version could follow one that is far too high, and one that is too low changes nothing.
-      const highest = Math.max(Date.now() + clockSlackMs, this.#seen(record.author) + 1);
+      const highest = Math.max(Date.now() + clockSlackMs, Math.max(...this.#seen(record.author)) + 1);
       const isTimely = version > Math.max(Date.now() - clockSlackMs, seen) && version <= highest;
-      return JSON.stringify({ ...fields, payload: record.payload }) === JSON.stringify(wanted) && isTimely;
+      const setsAll = counters.every((counter) => counter === version);
+      return JSON.stringify(fields) === JSON.stringify(wanted) && isTimely && setsAll;
     });
-    const { version } = readProfile(record);
-    if (outcome.state === "saved") this.#isNewest({ key: record.author, version });
+    const { version, counters } = readProfile(record);
+    if (outcome.state === "saved") this.#isNewest({ key: record.author, counters });
     return { state: outcome.state, version };
   };
 
@@ -484,12 +488,21 @@ export class Gateway {
   }
 
   /**
-   * @param {Signed[]} results
+   * @param {(Signed & {merged?: Signed[]})[]} results
    * @returns {Promise<Profile[]>}
    */
   async #profiles(results) {
-    const verified = await this.#verified(results, kinds.profile);
-    return verified.map(({ record, kept }) => ({ key: record.author, ...readProfile(record), ...kept }));
+    const checks = results.map(async (result) => {
+      const all = [result, ...(result.merged ?? [])];
+      const verified = await this.#verified(all, kinds.profile);
+      if (verified.length < all.length) return [];
+      const records = verified.map(({ record }) => record);
+      const key = records[0].author;
+      if (records.some(({ author }) => author !== key)) throw forged("merged the profiles of two keys");
+      const [{ signed, signature }, ...merged] = verified.map(({ kept }) => kept);
+      return [{ key, ...readProfile(...records), signed, signature, merged }];
+    });
+    return (await Promise.all(checks)).flat();
   }
 
   /**
@@ -533,19 +546,24 @@ export class Gateway {
     return { keys, areAll: false };
   }
 
-  /** @param {string} key */
+  /**
+   * Returns the highest counter that each field of a profile has been seen with. One number stands for all four.
+   * @param {string} key
+   */
   #seen(key) {
-    return Number(this.#memory.getItem(`murmur ${this.network} ${key}`));
+    const counters = (this.#memory.getItem(`murmur ${this.network} ${key}`) ?? "0").split(",").map(Number);
+    return counters.length === 1 ? Array(4).fill(counters[0]) : counters;
   }
 
   /**
-   * Notes a version, unless a later one has been seen.
-   * @param {{key: string, version: number}} profile
+   * Notes a version, unless a later value of one of its fields has been seen.
+   * @param {{key: string, counters: number[]}} profile
    */
-  #isNewest({ key, version }) {
+  #isNewest({ key, counters }) {
     const seen = this.#seen(key);
-    if (version > seen) this.#memory.setItem(`murmur ${this.network} ${key}`, String(version));
-    return version >= seen;
+    if (counters.some((counter, i) => counter < seen[i])) return false;
+    if (counters.join() !== seen.join()) this.#memory.setItem(`murmur ${this.network} ${key}`, counters.join());
+    return true;
   }
 }
 

@@ -189,6 +189,32 @@ test("a profile never goes back", async () => {
   assert.deepEqual((await bob.profile(String(ann.key))).results, []);
 });
 
+test("crossing edits of a profile are merged from their signed bytes, and no field goes back", async () => {
+  const keys = await newKeys();
+  const cy = await connect(url, { keys });
+  await cy.setProfile({ username: "cy", bio: "old" });
+  /** @type {(profile: object) => Promise<{signed: string, signature: string}>} */
+  const signedEdit = async (profile) => {
+    const request = { method: "POST", body: JSON.stringify({ key: cy.key, profile }) };
+    const [signed] = (await (await realFetch(`${url}/v1/writes/prepare`, request)).json()).messages;
+    const signature = await crypto.subtle.sign("Ed25519", keys.privateKey, Buffer.from(signed, "base64"));
+    return { signed, signature: Buffer.from(signature).toString("base64") };
+  };
+  const [bio, rename] = [await signedEdit({ bio: "new" }), await signedEdit({ username: "cyan" })];
+  const [others] = (await bob.people("dee")).results;
+  /** @type {(result: object) => ReturnType<typeof bob.profile>} */
+  const shown = (result) => {
+    lying(async () => Response.json({ results: [{ ...result, bio: "a lie" }], partial: false, next: null }));
+    return bob.profile(String(cy.key));
+  };
+
+  const [merged] = (await shown({ ...rename, merged: [bio] })).results;
+  assert.deepEqual([merged.username, merged.bio], ["cyan", "new"]);
+  assert.equal((await shown(rename)).rejected, 1); // it has the same version, and the old bio
+  await assert.rejects(shown({ ...rename, merged: [{ ...bio, signature: rename.signature }] }), { code: "forged" });
+  await assert.rejects(shown({ ...rename, merged: [others] }), { code: "forged" });
+});
+
 test("nothing is signed but what was asked for", async (t) => {
   const signing = t.mock.method(crypto.subtle, "sign");
   const hello = { text: "hello" };

@@ -12,6 +12,7 @@ export const kinds = { post: 1, tombstone: 2, profile: 3, permit: 5 };
  * @property {Uint8Array} body
  * @property {Uint8Array} [hashed] a post in the earliest format that can hold it, from which its id derives
  * @property {number} [epoch] a post's
+ * @property {number[]} [counters] those of a profile's fields, unless all are the same
  */
 
 /** @type {(bytes: Uint8Array) => string} */
@@ -65,7 +66,8 @@ export function readRecord(signed) {
   const network = hexOf(fields.take(networkBytes));
   const header = fields.number(1);
   const [format, kind] = [header >> 4, header & 15];
-  if (!isOurs || format < 1 || format > (kind === kinds.post ? 4 : 2)) throw new RangeError("no known kind of record");
+  const formats = kind === kinds.post ? [1, 2, 3, 4] : kind === kinds.profile ? [1, 2, 4] : [1, 2];
+  if (!isOurs || !formats.includes(format)) throw new RangeError("no known kind of record");
   const record = { network, kind, author: hexOf(fields.take(32)), payload: "", labels: /** @type {string[]} */ ([]) };
   if (kind === kinds.post) {
     return { ...record, ...readPostFields(fields, format, signed.subarray(authorAt, authorAt + 32)) };
@@ -74,7 +76,9 @@ export function readRecord(signed) {
     fields.take(8); // the proof of work
     record.payload = base64Of(fields.sized());
   }
-  return { ...record, body: fields.rest };
+  if (format < 4) return { ...record, body: fields.rest };
+  if (fields.number(1) !== 0) throw new RangeError("a merged profile, which nobody signs");
+  return { ...record, counters: profileFields.map(() => fields.number(8)), body: fields.rest };
 }
 
 /** The flags by which a post of format 4 names its fields. */
@@ -114,15 +118,31 @@ export function readPost({ body }) {
   return { time: `${seconds}.${String(microseconds % 1e6).padStart(6, "0")}Z`, text: textOf(fields.rest) };
 }
 
-/** @type {(record: Record) => {version: number, username: string, display_name: string, bio: string}} */
-export function readProfile({ body }) {
+const profileFields = /** @type {const} */ (["username", "display_name", "bio", "payload"]);
+
+/** @type {(record: Record) => {counter: number, value: Uint8Array}[]} */
+function fieldsOf({ body, counters, payload }) {
   const fields = new Fields(body);
-  return {
-    version: fields.number(8),
-    username: textOf(fields.sized()),
-    display_name: textOf(fields.sized()),
-    bio: textOf(fields.rest),
-  };
+  const version = counters ? 0 : fields.number(8);
+  const values = [fields.sized(), fields.sized(), fields.rest, bytesOf(payload)];
+  return values.map((value, i) => ({ counter: counters?.[i] ?? version, value }));
+}
+
+/**
+ * Reads one version of a profile, or merges several. In each field the highest counter wins, and then the lowest bytes.
+ * @param {Record[]} versions
+ * @returns {{version: number, counters: number[], username: string, display_name: string, bio: string, payload: string}}
+ */
+export function readProfile(...versions) {
+  const winners = versions.map(fieldsOf).reduce((best, other) =>
+    best.map((a, i) => {
+      const b = other[i];
+      return b.counter > a.counter || (b.counter === a.counter && hexOf(b.value) < hexOf(a.value)) ? b : a;
+    }),
+  );
+  const counters = winners.map(({ counter }) => counter);
+  const [username, display_name, bio] = winners.slice(0, 3).map(({ value }) => textOf(value));
+  return { version: Math.max(...counters), counters, username, display_name, bio, payload: base64Of(winners[3].value) };
 }
 
 /** @type {(post: Record) => Promise<string>} */

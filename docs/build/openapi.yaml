@@ -730,6 +730,10 @@ components:
         time: {type: string, format: date-time, description: "The post's, or a purge's until."}
         payload: {$ref: "#/components/schemas/Payload"}
         profile: {$ref: "#/components/schemas/ProfileChange"}
+        sets:
+          type: array
+          description: The fields of profile that the change sets.
+          items: {type: string, enum: [username, display_name, bio, payload]}
         import: {type: string}
         deleted: {$ref: "#/components/schemas/Count"}
         undecided:
@@ -880,6 +884,15 @@ components:
         signed: {type: string, format: byte, description: Holds the username verbatim as UTF-8.}
         signature: {type: string, format: byte, description: The key's Ed25519 signature of `signed`.}
         payload: {$ref: "#/components/schemas/Payload"}
+        merged:
+          type: array
+          description: Other versions that fields are from, if edits have crossed.
+          items:
+            type: object
+            required: [signed, signature]
+            properties:
+              signed: {type: string, format: byte}
+              signature: {type: string, format: byte}
 
     Answer:
       type: object

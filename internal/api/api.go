@@ -270,6 +270,14 @@ type Profile struct {
 	Payload     []byte `json:"payload,omitempty"`
 	Signed      []byte `json:"signed"`
 	Signature   []byte `json:"signature"`
+	// Merged are other versions that fields are from, if edits have crossed. The username is always that of Signed.
+	Merged []SignedVersion `json:"merged,omitempty"`
+}
+
+// SignedVersion is a version of a profile as its author signed it.
+type SignedVersion struct {
+	Signed    []byte `json:"signed"`
+	Signature []byte `json:"signature"`
 }
 
 // Status is a peer's account of itself.

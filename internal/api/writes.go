@@ -62,7 +62,7 @@ const (
 	ByFlag Hold = "flag"
 	// ByPosts is a purge that has left some posts of other devices, which may be newer than it.
 	ByPosts Hold = "posts"
-	// ByProfile is a change of a profile that another device's has overtaken, and that may still be wanted.
+	// ByProfile is a change of a profile whose field another device has set meanwhile, or that meets a removal.
 	ByProfile Hold = "profile"
 )
 
@@ -91,6 +91,8 @@ type PendingWrite struct {
 	Time    time.Time     `json:"time,omitzero"`
 	Payload []byte        `json:"payload,omitempty"`
 	Profile *ProfileDraft `json:"profile,omitempty"`
+	// Sets names the fields of Profile that the change sets. It has the others from the version before.
+	Sets []string `json:"sets,omitempty"`
 	// Import and Deleted are those of a purge, and Time is its until.
 	Import  string `json:"import,omitempty"`
 	Deleted int    `json:"deleted,omitempty"`

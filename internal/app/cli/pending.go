@@ -46,7 +46,7 @@ func (s *session) printPending(ctx context.Context, write api.PendingWrite) {
 	switch p := write.Profile; {
 	case write.Kind == api.PurgeWrite:
 		body = fmt.Sprintf("%s: %s deleted so far", cmp.Or(write.Import, "All posts"), count(write.Deleted, "post"))
-	case p != nil && p.Username == "":
+	case p != nil && p.Username == "" && p.DisplayName == "" && p.Bio == "" && len(p.Payload) == 0:
 		body = "Remove the profile"
 	case p != nil:
 		body = strings.TrimSpace("@" + p.Username + " " + p.DisplayName + "\n" + p.Bio)
@@ -69,7 +69,7 @@ var holdNotes = map[api.Hold]string{
 		"To publish it, run 'murmur confirm ID'. To drop it, cancel it.",
 	api.ByFlag: "Held until enough replicas can tell whether this identity's posts were deleted meanwhile.\n" +
 		"To publish it now, run 'murmur confirm ID'.",
-	api.ByProfile: "Held: another device changed the profile before this could go out.\n" +
+	api.ByProfile: "Held: another device has changed the same field, or removed the profile.\n" +
 		"To make this change on top of that, run 'murmur confirm ID'. To drop it, cancel it.",
 	api.ByPosts: "Held: the posts below are from other devices, and may be newer than this. They are still public.\n" +
 		"To delete them, run 'murmur confirm ID'. To keep them, run 'murmur cancel ID'.",

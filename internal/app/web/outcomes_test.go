@@ -175,6 +175,21 @@ func TestAPurgeEndsBesideOneThatWaitsForConfirmation(t *testing.T) {
 	page.sees("#activity li", "5 posts, gone")
 }
 
+func TestEditAgainBringsBackOnlyTheFieldsThatTheChangeSet(t *testing.T) {
+	peer := twoIdentities(t)
+	must(peer.SetProfile(t.Context(), api.ProfileDraft{Username: "ada", Bio: "a long story", As: "work"}))
+	must(peer.ChangeProfile(t.Context(), api.ProfileChange{Bio: new(""), As: "work"}))
+	page := open(t, linkTo(t, peer).url)
+	page.click("#open-pending")
+	page.click("#pending li:last-child button")
+	page.until(`document.querySelectorAll("#pending li").length === 1`)
+	page.press(kb.Escape)
+	must(peer.ChangeProfile(t.Context(), api.ProfileChange{Username: new("lovelace"), As: "work"}))
+	page.click("#activity span button")
+	page.hasValue("#username", "lovelace")
+	page.hasValue("#bio", "")
+}
+
 func TestACancelledProfileEditKeepsItsText(t *testing.T) {
 	peer := twoIdentities(t)
 	must(peer.SetProfile(t.Context(), api.ProfileDraft{Username: "ada", Bio: "a long story", As: "work"}))

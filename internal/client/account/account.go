@@ -5,7 +5,6 @@ package account
 import (
 	"context"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/async"
@@ -43,8 +42,6 @@ type Account struct {
 	muted       mutedKeys
 	listReads   listReads
 	listChanges listChanges
-	// lastVersion keeps apart the profiles that are signed here at the same moment.
-	lastVersion atomic.Uint64
 
 	// chores read followed lists and bring old data up to date, until ctx ends.
 	chores async.Group
@@ -78,7 +75,7 @@ func (a *Account) Resume(reader *search.Reader, writing publish.Config) (*publis
 		return nil, err
 	}
 	writing.Signer, writing.Authors, writing.Shared = a.claimant, a.authors, a.mayBeElsewhere
-	writing.Barred, writing.FindProfile, writing.Find = a.purges.barred, a.findProfile, reader.Find
+	writing.Barred, writing.FindProfile, writing.Find = a.purges.barred, reader.FindProfile, reader.Find
 	writing.Withdrawn = a.isWithdrawn
 	a.publisher = publish.Start(writing)
 	a.resumePurges()

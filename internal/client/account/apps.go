@@ -7,6 +7,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/network"
+	"github.com/murmur-search/murmur/internal/client/profile"
 	"github.com/murmur-search/murmur/internal/client/publish"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/disk/metakey"
@@ -60,8 +61,8 @@ func (a *Account) Prepare(ctx context.Context, write api.Write) (prepared api.Pr
 		if known, err = a.knownProfiles(ctx, key); err != nil {
 			return prepared, Explained(err)
 		}
-		if publish.KeptBy(*write.Profile) != 0 {
-			prepared.Base = new(known.newest().Version)
+		if !profile.SetsAll(*write.Profile) {
+			prepared.Base = new(known.Foreseen().Version())
 		}
 	}
 	record, err := a.compose(ctx, a.delegates.composer(delegate.For), write, known)
@@ -102,7 +103,8 @@ func (a *Account) compose(ctx context.Context, author posting.Signer, write api.
 		}
 		return a.publisher.Tombstone(ctx, author, id)
 	case profile && !post && !remove && unnamed(write.Profile.As):
-		return a.composeProfile(author, *write.Profile, known)
+		update, err := a.composeProfile(author, *write.Profile, known)
+		return update.Profile, err
 	}
 	return nil, api.Errorf(api.ErrInvalid, "a write with a key of its own is one post, delete, purge or profile, and names no local identity")
 }
@@ -169,7 +171,7 @@ func (a *Account) Verify(signed api.Prepared) (*posting.Record, error) {
 		return nil, api.Errorf(api.ErrInvalid, "send the messages as they were prepared, with one signature for each")
 	}
 	record, err := posting.Assemble(a.rules.ID(), signed.Messages[0], signed.Signatures[0])
-	if err == nil && (record.Kind == posting.Claim || record.Kind == posting.Card) {
+	if err == nil && (record.Kind == posting.Claim || record.Kind == posting.Card || record.Parts != nil) {
 		err = posting.ErrMalformed
 	}
 	if err == nil {
@@ -186,11 +188,7 @@ func (a *Account) Verify(signed api.Prepared) (*posting.Record, error) {
 
 // HasTaken reports whether a signed write, or its request, is known to be pending or made.
 func (a *Account) HasTaken(record *posting.Record, requestID string) bool {
-	if a.publisher.HasTaken(record, requestID) {
-		return true
-	}
-	noted, _ := store.Get(a.store, store.Meta, editKey(record)) // a failed store takes no writes
-	return noted != nil
+	return a.publisher.HasTaken(record, requestID) || a.publisher.TookProfile(record)
 }
 
 // HasRequest reports whether a request id has made a post of this one's author.

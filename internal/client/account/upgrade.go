@@ -22,11 +22,9 @@ const reindexEvery = 30 * time.Second
 // alone, so that its other names find it too. It goes on in the background until none is left.
 func (a *Account) ReindexProfiles() {
 	left := slices.DeleteFunc(a.keyring.list(), func(identity api.Identity) bool {
-		key, _ := posting.ParseKey(identity.Key) // the keyring wrote it
-		seen := a.reader.Seen(key)
-		sent, unsent, _ := a.publisher.PendingProfiles(key) // a store that has failed can save nothing
-		versions := append(slices.Concat(sent, unsent), seen)
-		return !slices.ContainsFunc(versions, func(p *posting.Record) bool { return p != nil && p.UsernameOnly })
+		key, _ := posting.ParseKey(identity.Key)     // the keyring wrote it
+		_, public, _ := a.publisher.Device(key, nil) // a store that has failed can save nothing
+		return !slices.ContainsFunc(public, func(p *posting.Record) bool { return p.UsernameOnly })
 	})
 	a.chores.Go(func() {
 		for len(left) > 0 && async.Sleep(a.ctx, reindexEvery) {
@@ -40,24 +38,22 @@ var (
 	errIndexed = errors.New("the profile is found by all its names")
 )
 
-// reindex waits for the network's word on the current version. It gives the copy the very next one,
-// so that any change by the member wins over it, also one that is pending on another device.
+// reindex waits for the network's word on the current version. The copy has the same counters, so it is in the way of
+// no edit.
 func (a *Account) reindex(ctx context.Context, identity api.Identity) (done bool) {
 	author, release, err := a.keyring.hold(ctx, identity.Key)
 	if err != nil {
 		return true
 	}
 	defer release()
-	origin := publish.Origin{New: true}
-	_, err = a.updateProfile(ctx, author.Key(), origin, func(known versions) (update publish.Update, err error) {
-		old := known.newest()
+	_, err = a.updateProfile(ctx, author.Key(), func(known versions) (update publish.Update, err error) {
 		switch {
-		case !known.sure || len(known.unsent) > 0:
+		case !known.sure || len(known.Edits) > 0:
 			return update, errNotYet
-		case !old.UsernameOnly:
+		case known.current == nil || !known.current.UsernameOnly:
 			return update, errIndexed
 		}
-		update.Profile, err = author.Profile(old.Version+1, old.Username, old.DisplayName, old.Text)
+		update.Profile, err = author.ProfileOf(known.Public.Shown())
 		return update, err
 	})
 	return err == nil || errors.Is(err, errIndexed)

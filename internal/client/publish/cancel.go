@@ -3,15 +3,12 @@ package publish
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/disk/store"
 )
-
-var errBuiltOn = api.Errorf(api.ErrConflict, "too late to cancel: a later version of the profile may have this one's changes")
 
 // Cancel takes a write out of the outbox. A post that may have been sent is deleted instead, which may stay pending.
 func (p *Publisher) Cancel(ctx context.Context, id string) (api.State, error) {
@@ -128,34 +125,6 @@ func (j *job) cancelPost(ctx context.Context) (api.State, error) {
 	}
 	return j.delete(ctx, tombstone, Origin{byCancel: true, unbounded: true})
 }
-
-func (j *job) cancelProfile(ctx context.Context) error {
-	done, err := j.TakeTurn(ctx, j.record.Author.String()) // as an update does
-	if err != nil {
-		return err
-	}
-	defer done()
-	sent, err := j.takeSendingTurn(ctx, j.record.Author)
-	if err != nil {
-		return err
-	}
-	defer sent()
-	if !j.isHeld() && j.isBuiltOn(j.record) {
-		return errBuiltOn
-	}
-	var wentOut bool
-	err = j.leaveOutbox(func(_ store.Writer, t task) error {
-		wentOut = slices.ContainsFunc(t.Former, func(raw []byte) bool { return slices.Equal(raw, t.Record) })
-		return nil
-	})
-	if err == nil && wentOut {
-		return errWentOut
-	}
-	return err
-}
-
-var errWentOut = api.Errorf(api.ErrConflict,
-	"the change is no longer pending, but it had gone out before it was held, so another device may take it in")
 
 // cancelDelete puts the post back in the outbox, if the delete took its place there.
 func (j *job) cancelDelete() (api.State, error) {

@@ -77,8 +77,6 @@ type report struct {
 	// met are the records that the author's replicas have shown, and cutoff one that holds a post back.
 	met    []*posting.Record
 	cutoff *posting.Record
-	// metAll says that one of those replicas lacks no saved version.
-	metAll bool
 }
 
 // course is where a write stands. Only its task is kept on disk.
@@ -126,8 +124,8 @@ func (c *course) next(done step, r report, now time.Time) step {
 		c.ahead = []step{preparing, admitting}
 	case done == admitting:
 		c.plan(r)
-	case done == toAll && c.subject.Kind == posting.Profile && !c.isDuty() && !r.metAll:
-		c.retry() // a version from beyond a cut would still show under its name
+	case done == toAll && len(c.Former) > known:
+		c.ahead = []step{toAll, finishing} // for the shards of the version that it has met
 	case done == toRecalls && !c.subject.ID.IsCutoff():
 		c.awaitPost()
 	case done == finishing:
@@ -195,20 +193,20 @@ func (c *course) retry(first ...step) {
 	c.ahead, c.pause, c.retrying = append(first, resting), longer(c.pause), true
 }
 
-// meet takes in the other versions of the record. A later one takes over, and earlier ones must be displaced.
+// meet takes in the other versions of the record. The course goes on with their merge, and must displace the rest.
 func (c *course) meet(others []*posting.Record) {
 	for _, other := range others {
-		known := func(raw []byte) bool { return posting.SumOf(raw) == other.Sum }
-		if other.Kind == posting.Post && rivals(c.subject, other) {
+		if !rivals(c.subject, other) {
+			continue
+		}
+		if other.Kind == posting.Post {
 			c.shownPost = other.Raw
 		}
-		switch {
-		case !rivals(c.subject, other):
-		case other.Supersedes(c.subject):
-			c.moveOn(other)
-			return
-		case slices.ContainsFunc(c.Former, known):
-		case other.Kind == posting.Post || !other.SameNames(c.subject):
+		if merged := posting.Merge(c.subject, other); merged != c.subject {
+			c.moveOn(merged)
+		}
+		known := slices.ContainsFunc(c.Former, func(raw []byte) bool { return posting.SumOf(raw) == other.Sum })
+		if !known && other.Sum != c.subject.Sum && (other.Kind == posting.Post || !other.SameNames(c.subject)) {
 			c.Former = append(c.Former, other.Raw)
 		}
 	}
@@ -225,9 +223,6 @@ func rivals(a, b *posting.Record) bool {
 func (c *course) moveOn(later *posting.Record) {
 	if c.Sent || c.isDuty() || later.Kind != posting.Profile {
 		c.Former = append(c.Former, c.Record)
-	}
-	if later.Kind == posting.Profile {
-		c.Keeps, c.Doubt, c.Rank = 0, nil, 0
 	}
 	c.Unfinished = c.Unfinished || c.subject.Kind == posting.Post
 	c.Record, c.subject = later.Raw, later

@@ -17,7 +17,7 @@ func play(t *testing.T, kept task, transcript string) *course {
 	free, slotted := &wire.Admission{Slot: posting.Slot{Number: wire.FreeSlot}}, &wire.Admission{Slot: slot}
 	reports := map[string]report{
 		"fails": {err: errAgain}, "needless": {err: errNeedless}, "over the rate": {err: &api.RateLimitError{}},
-		"unknown": {err: errNoSuchPost}, "in doubt": {err: errInDoubt}, "sure": {metAll: true},
+		"unknown": {err: errNoSuchPost}, "in doubt": {err: errInDoubt},
 		"slot": {admission: slotted}, "free": {admission: free}, "recalled": {admission: free, recalled: true},
 		"free for its post": {admission: free, met: []*posting.Record{post}},
 		"deleted":           {met: []*posting.Record{deletion}},
@@ -69,8 +69,7 @@ func TestCourseTranscripts(t *testing.T) {
 		},
 		"a delete of an unsent post":   {ofUnsent, begin + "unknown," + begin + "slot, commit, terms, author, all"},
 		"a delete of a half-sent post": {ofSent, begin + "unknown, restore," + begin + "free, commit, author"},
-		"a rename":                     {aProfile, begin + "slot, commit, author: older, note, all: sure" + end},
-		"a rename in a cut":            {aProfile, begin + "slot, commit, author, all, rest"},
+		"a rename":                     {aProfile, begin + "slot, commit, author: older, note, all" + end},
 		"an overtaken rename":          {aProfile, begin + "slot, commit, author: newer, rest"},
 		"a duty":                       {aDuty, begin + "free, all" + end},
 		"an excused duty":              {aDuty, "rest, prepare: needless" + end},

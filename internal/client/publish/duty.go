@@ -27,13 +27,6 @@ func (p *Publisher) Owe(w store.Writer, winner, loser *posting.Record, rank int)
 	return t.put(w, dutyKey(loser.ID, loser.Sum))
 }
 
-// seeThrough takes on the duty to save another device's version of a profile, which only one replica may have.
-func (p *Publisher) seeThrough(profile *posting.Record) error {
-	defer p.wake(false)
-	t := task{Record: profile.Raw, Pause: 1}
-	return p.Store.Update(func(w store.Writer) error { return t.put(w, dutyKey(profile.ID, profile.Sum)) })
-}
-
 func dutyKey(id posting.ID, loser posting.Sum) []byte { return append(taskKey(id, loser), 0) }
 
 // Excuse lets the duties go that the author's device has seen to.

@@ -25,8 +25,6 @@ type fate struct {
 	alongside func(store.Writer) error
 	// inOutbox may be read without the lock.
 	inOutbox atomic.Bool
-	// So may landed: the author's replicas have saved a profile, and shown nothing that it must take in.
-	landed atomic.Bool
 	// dropped is the reason, if it was.
 	dropped  error
 	finished bool

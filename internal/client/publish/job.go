@@ -57,18 +57,12 @@ type job struct {
 	anchored bool
 	// cancelledPurges are the cutoffs that a restored post passes.
 	cancelledPurges []posting.ID
-	// takenIn are the unsent versions whose changes an edit has, until it is sent.
-	takenIn []uint64
-	// footing is that of a profile that was readied since the peer started.
-	footing footing
-	// overtaken says that a later version lacks the changes of an app's profile.
-	overtaken bool
+	// planned is an edit's, until the peer stops.
+	planned planned
 	// recalledEarly says that the note for a delete that is dated ahead has been saved since the peer started.
 	recalledEarly bool
 	// interrupted says that the job was stopped for a delete, which must find its task.
 	interrupted atomic.Bool
-	// cutOff says that the job ends with nothing written: a removal has stopped its edit.
-	cutOff bool
 	// unexcused ends with ctx, or when the author's device has done this duty.
 	unexcused context.Context
 	excuse    context.CancelCauseFunc

@@ -53,12 +53,12 @@ func (p *Publisher) Pending() ([]api.PendingWrite, error) {
 	p.mu.Unlock()
 	writes := []api.PendingWrite{}
 	var records []*posting.Record
-	var keeps []Fields
+	var tasks []task
 	err := p.ownTasks(nil, func(key []byte, t task, record *posting.Record) bool {
 		write := describe(t, record)
 		write.ID, write.Waiting = pendingID(key, t, record), cmp.Or(waits[string(key)], write.Waiting)
 		write.Held = cmp.Or(holds[string(key)], write.Held)
-		writes, records, keeps = append(writes, write), append(records, record), append(keeps, t.leaves())
+		writes, records, tasks = append(writes, write), append(records, record), append(tasks, t)
 		return true
 	})
 	anyHeld := slices.ContainsFunc(writes, func(w api.PendingWrite) bool { return w.Waiting == api.ForConfirmation })
@@ -70,8 +70,7 @@ func (p *Publisher) Pending() ([]api.PendingWrite, error) {
 		case record.Kind == posting.Post && !writes[i].Cancellable:
 			_, writes[i].Cancellable = p.secretOf(record.Author)
 		case record.Kind == posting.Profile:
-			writes[i].Cancellable = writes[i].Cancellable && (writes[i].Held != "" || !p.isBuiltOn(record))
-			writes[i].Profile = new(p.foreseen(record, keeps[i]))
+			p.describeEdit(&writes[i], tasks[i], record)
 		}
 	}
 	slices.SortStableFunc(writes, func(a, b api.PendingWrite) int { return a.Since.Compare(b.Since) })

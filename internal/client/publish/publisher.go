@@ -47,9 +47,9 @@ type Config struct {
 	Barred func(post *posting.Record) error
 	// See is told of this peer's own profiles once they are admitted: what it saved counts as seen.
 	See func([]*posting.Record) ([]*posting.Record, error)
-	// Seen returns the newest profile that this peer has seen, and FindProfile the network's.
+	// Seen returns the newest profile that this peer has seen, and FindProfile the network's, flagged or not.
 	Seen        func(posting.Key) *posting.Record
-	FindProfile func(context.Context, posting.Key) (current *posting.Record, sure bool)
+	FindProfile func(context.Context, posting.Key) (current *posting.Record, answered bool)
 	// Find returns what a term has under an id. FindToAdmit can be sure of one that is being restored.
 	Find, FindToAdmit func(context.Context, shard.Shard, posting.ID) (found *posting.Record, sure bool)
 	// Authors returns the keys that write on this peer, and Recalls the network's of one.
@@ -62,8 +62,6 @@ type Config struct {
 // Publisher is safe for concurrent use.
 type Publisher struct {
 	Config
-	// undone has, by key, what an app's last crossing edit has displaced.
-	undone   *lru.Cache[posting.Key, undone]
 	ctx      context.Context
 	workers  async.Group
 	queue    queue
@@ -97,7 +95,6 @@ func Start(cfg Config) *Publisher {
 	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
 	p.yielding = rate.NewLimiter(yieldRounds, usualRounds)
 	p.found, _ = lru.New[posting.ID, []byte](foundKept) // fails only for a size below 1
-	p.undone, _ = lru.New[posting.Key, undone](maxJobs)
 	p.polled, _ = lru.New[posting.ID, time.Duration](maxJobs)
 	p.ctx = p.workers.Open()
 	p.checker = newChecker(p)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/client/profile"
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
@@ -21,27 +22,14 @@ type caution struct {
 	Copied bool `cbor:"4,keyasint,omitzero"`
 	// Insists says that the member wants a post sent though its author's shard may lack cutoffs.
 	Insists bool `cbor:"5,keyasint,omitzero"`
-	// Overtaken is the version that holds a profile, and Follows the one above which the member wants it.
-	Overtaken uint64 `cbor:"6,keyasint,omitzero"`
-	Follows   uint64 `cbor:"7,keyasint,omitzero"`
-	// Settled are the fields in which a profile has no more say, since a later one of this device has gone out.
-	Settled Fields `cbor:"12,keyasint,omitzero"`
-	// Outdone says that it had been sent by then, and so must still be seen through.
-	Outdone bool `cbor:"17,keyasint,omitzero"`
+	// Overtaken is the version that holds an edit of a profile, and Follows the profile over which the member wants it.
+	Overtaken uint64        `cbor:"6,keyasint,omitzero"`
+	Follows   profile.Marks `cbor:"50,keyasint,omitzero"`
 }
-
-// settled takes in a later profile of this device.
-func (c caution) settled(fields Fields, sent bool) caution {
-	c.Settled, c.Outdone = c.Settled|fields, sent
-	return c
-}
-
-func (c caution) isReplaced() bool { return c.Settled == allFields && !c.Outdone }
 
 // hold is empty for a write that may go on.
 func (c caution) hold() api.Hold {
 	switch {
-	case c.isReplaced():
 	case c.Met.Number() > 0:
 		return api.ByPurge
 	case c.Copied || c.Met.IsCutoff(): // a post that was signed anew elsewhere shows that this folder is a copy
@@ -66,7 +54,7 @@ func (c caution) met(cutoff posting.ID, cameFirst bool) caution {
 func (c caution) confirmed(heard uint64, flagged bool) caution {
 	return caution{
 		Heard: max(c.Heard, heard, c.Met.Number()), Overruled: cmp.Or(c.Met, c.Overruled), Insists: c.Insists || flagged,
-		Follows: max(c.Follows, c.Overtaken), Settled: c.Settled,
+		Follows: c.Follows,
 	}
 }
 

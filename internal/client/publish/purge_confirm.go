@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/client/profile"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/store"
@@ -37,7 +38,7 @@ func (p *Publisher) Confirm(ctx context.Context, id string) (api.State, error) {
 	if err != nil {
 		return "", err
 	}
-	return j.await(ctx)
+	return j.awaitConfirmed(ctx)
 }
 
 // hold says why the job waits for its member, if it does.
@@ -56,10 +57,10 @@ func (j *job) confirm() error {
 	if hold == "" {
 		return nil
 	}
-	heard, seen := j.heard(j.record.Author), Newest(j.Seen(j.record.Author)).Version
+	heard, seen := j.heard(j.record.Author), profile.MarksOf(j.Seen(j.record.Author).Fields())
 	return j.changeCaution(func(c caution) caution {
 		if j.record.Kind == posting.Profile {
-			c = c.overtakenBy(max(c.Overtaken, seen))
+			c.Follows = seen
 		}
 		return c.confirmed(heard, hold == api.ByFlag)
 	})
@@ -110,17 +111,7 @@ func (j *job) awaitConfirmation() {
 // It reports whether another look would be of no use.
 func (j *job) lookForAnswer() (final bool) {
 	if j.record.Kind == posting.Profile {
-		current, sure := j.FindProfile(j.ctx, j.record.Author)
-		made := Newest(current).Version >= j.versionOf(&j.task, j.record)
-		j.unmade.CompareAndSwap(false, sure && !made)
-		// If the disk fails, the next look tries again.
-		switch newest, c := Newest(current), j.caution.Load(); {
-		case c.Copied && made:
-			_ = j.changeCaution(caution.madeElsewhere)
-		case c.Overtaken > 0 && newest.Version > c.Overtaken && !j.mayStillCount(newest):
-			_ = j.changeCaution(func(c caution) caution { return c.overtakenBy(0) })
-		}
-		return false
+		return j.lookForEdit()
 	}
 	found, sure := j.Find(j.ctx, shard.Author(j.record.Author, shard.Posts), j.record.ID)
 	if found != nil && found.Kind == posting.Post && j.Sent && j.hold() == api.ByPurge {

@@ -79,7 +79,7 @@ func (j *job) admitRightlyDated(record *posting.Record) report {
 	if err := j.barFirstVersion(); err != nil {
 		return report{err: err}
 	}
-	return j.unlessOvertaken(j.admit(record))
+	return j.admit(record)
 }
 
 func (j *job) redate(post *posting.Record, date time.Time) error {

@@ -33,13 +33,13 @@ func (j *job) take(s step, last report) (r report) {
 	case preparing:
 		r.err = j.prepare()
 	case admitting:
-		r = j.withConcurrent(j.admitInTurn())
+		r = j.admitInTurn()
 	case committing:
 		r.err = j.commit()
 	case noting:
 		r.err = j.save()
 	case toAuthor, toTerms, toAll, toRecalls:
-		r = j.withConcurrent(j.send(s))
+		r = j.send(s)
 	case restoring:
 		j.restorePost()
 	case awaitingPost:
@@ -49,6 +49,9 @@ func (j *job) take(s step, last report) (r report) {
 	case refusing:
 		j.refuse(last.err)
 	default:
+		if r.err = j.holdIfLost(); r.err != nil {
+			break
+		}
 		if r.err = j.unlessDropped(j.finish); r.err != nil && j.ctx.Err() == nil {
 			j.Log.Warn("cannot record the end of a write", "error", r.err)
 		}
@@ -77,7 +80,7 @@ func (j *job) prepare() error {
 		return errAgain
 	case j.needsEarlyRecall():
 		return j.recallEarly()
-	case j.subject.Kind == posting.Profile && !j.isDuty() && !j.Sent:
+	case j.Edit != nil:
 		return j.readyProfile()
 	case j.subject.Kind == posting.Post && !j.retrying && !j.inOutbox.Load() && j.Slot.Number != noSlot:
 		j.lookAhead(j.shards(), j.subject, j.ticket)
@@ -85,9 +88,9 @@ func (j *job) prepare() error {
 	return nil
 }
 
-// mustWait reports whether a post or profile may not go yet, whatever the network says.
+// mustWait reports whether a post may not go yet, whatever the network says.
 func (j *job) mustWait(record *posting.Record) bool {
-	if record.Kind != posting.Tombstone && j.Doubt != nil && !j.Clock.Confirmed() {
+	if record.Kind == posting.Post && j.Doubt != nil && !j.Clock.Confirmed() {
 		return true
 	}
 	// No replica would take a post that is dated ahead, and once admitted it could not simply be cancelled.
@@ -129,18 +132,11 @@ func (j *job) send(s step) (r report) {
 		r.err = j.deliverNewNamesFirst(all)
 	}
 	atAuthor := all[0]
-	for _, raw := range atAuthor.met {
-		if other, err := j.Verifier.Open(raw); err == nil {
-			r.met = append(r.met, other)
-		}
-	}
+	r.met = j.metVersions(all)
 	if j.anchored = atAuthor.saved; !j.anchored {
 		r.cutoff = j.cutoffAmong(atAuthor.met, record)
 	}
-	r.metAll, atAuthor.met = atAuthor.metAll, nil
-	if s == toAll && record.Kind == posting.Profile && !r.metAll {
-		atAuthor.saved = false // so that the next attempt asks again
-	}
+	atAuthor.met = nil
 	return r
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/client/profile"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/dht/clock"
 	"github.com/murmur-search/murmur/internal/disk/store"
@@ -36,17 +37,10 @@ type task struct {
 	// ByCancel says that a tombstone is how its post was cancelled, and Restored that a post's delete was.
 	ByCancel bool `cbor:"10,keyasint,omitzero"`
 	Restored bool `cbor:"11,keyasint,omitzero"`
-	// Keeps and Builds are those of a profile's Update.
-	Keeps  Fields `cbor:"12,keyasint,omitzero"`
-	Builds bool   `cbor:"13,keyasint,omitzero"`
-	// Doubt is set if Accepted, and a profile's version, were taken from a clock that was not confirmed.
+	// Doubt is set if Accepted was taken from a clock that was not confirmed.
 	Doubt *clock.Moment `cbor:"14,keyasint,omitzero"`
-	// Above is the newest version of a profile that may have shown when this one was made.
-	Above uint64 `cbor:"15,keyasint,omitzero"`
 	// Homes are those of the terms of a tombstone's post, if that was cancelled here and its text is gone.
 	Homes []ring.Position `cbor:"16,keyasint,omitzero"`
-	// Base is the newest version that may have shown when an edit was made or, once it is sent, when it went out.
-	Base []byte `cbor:"17,keyasint,omitzero"`
 	// PostAccepted and PostDoubt are those of an Unfinished post, for when its delete is cancelled.
 	PostAccepted int64         `cbor:"19,keyasint,omitzero"`
 	PostDoubt    *clock.Moment `cbor:"20,keyasint,omitzero"`
@@ -59,20 +53,10 @@ type task struct {
 	Dated bool `cbor:"24,keyasint,omitzero"`
 	// Replaces is the ID that a post had before it was signed anew, until the network has been told.
 	Replaces posting.ID `cbor:"25,keyasint,omitzero"`
-	// Rank orders the profiles that are signed here, as their first versions did.
-	Rank uint64 `cbor:"30,keyasint,omitzero"`
 	// Recalled says that a tombstone may be among its author's recalls, from which nothing takes it back.
 	Recalled bool `cbor:"31,keyasint,omitzero"`
-	// FromBase are the fields that a sent edit has from Base.
-	FromBase Fields `cbor:"38,keyasint,omitzero"`
-	// Awaited says that an app's profile is new, and that the app may still be waiting for the reply.
-	Awaited bool `cbor:"-"`
-}
-
-// base is empty if there was none.
-func (t *task) base() *posting.Record {
-	base, _ := posting.Parse(t.Base)
-	return Newest(base)
+	// Edit is set for a profile, unless it is a duty.
+	Edit *profile.Edit `cbor:"50,keyasint,omitzero"`
 }
 
 func (t *task) isDuty() bool { return t.Pause > 0 }
@@ -89,7 +73,9 @@ func decodeTask(encoded []byte) (t task, record *posting.Record, err error) {
 		}
 	}
 	t.upgrade()
-	record, err = posting.Parse(t.Record)
+	if record, err = posting.Parse(t.Record); err == nil {
+		t.upgradeEdit(encoded, record)
+	}
 	return t, record, err
 }
 

@@ -181,10 +181,10 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 	return h
 }
 
-// noteOthers keeps the versions that the author's replicas have shown.
+// noteOthers keeps the versions that the author's replicas, or any of a profile's, have shown.
 func (w *writing) noteOthers(answers []written) {
 	for _, a := range answers {
-		if w.isAtAuthor() && len(a.Body.Others) <= wire.MaxOthers {
+		if (w.isAtAuthor() || w.subject.Kind == posting.Profile) && len(a.Body.Others) <= wire.MaxOthers {
 			w.delivery.met = append(w.delivery.met, a.Body.Others...)
 			w.delivery.metAll = w.delivery.metAll || a.Body.Outcome == wire.Stored && !a.Body.Partial
 		}

@@ -33,6 +33,15 @@ func (r *Reader) Profile(ctx context.Context, key posting.Key) (answer api.Answe
 	return answer, ctx.Err()
 }
 
+// FindProfile returns the network's version of a profile, or nil. answered says that a quorum did, flagged or not.
+func (r *Reader) FindProfile(ctx context.Context, key posting.Key) (current *posting.Record, answered bool) {
+	s := r.scanOfOne(shard.Author(key, shard.People), posting.ID(key))
+	ctx, cancel := s.patiently(ctx, stride{})
+	defer cancel()
+	covered := s.run(ctx)
+	return s.pool.version(posting.ID(key)), covered.finished
+}
+
 // LearnProfile reads a key's profile in the background, at the link's pace, so that it has been seen afterwards.
 // It does nothing while another such read is under way.
 func (r *Reader) LearnProfile(key posting.Key) {
@@ -51,8 +60,14 @@ func (r *Reader) profilesOf(records []*posting.Record) []api.Profile {
 	profiles := make([]api.Profile, len(records))
 	for i, p := range records {
 		profiles[i] = api.Profile{
-			Key: p.Author.String(), Username: p.Username, DisplayName: p.DisplayName, Bio: p.Text, Version: p.Version, Payload: p.Payload,
-			Signed: p.Signed(r.Verifier.Network), Signature: p.Signature(),
+			Key: p.Author.String(), Username: p.Username, DisplayName: p.DisplayName, Bio: p.Text, Version: p.Version,
+			Payload: p.Payload,
+		}
+		parts := p.SignedParts()
+		profiles[i].Signed, profiles[i].Signature = parts[0].Signed(r.Verifier.Network), parts[0].Signature()
+		for _, part := range parts[1:] {
+			signed := api.SignedVersion{Signed: part.Signed(r.Verifier.Network), Signature: part.Signature()}
+			profiles[i].Merged = append(profiles[i].Merged, signed)
 		}
 	}
 	return profiles

@@ -48,24 +48,24 @@ func (r *Reader) seenAmong(orders []uint64) (seen []*posting.Record) {
 }
 
 func (r *Reader) newestSeen(p *posting.Record) *posting.Record {
-	if seen := r.Seen(p.Author); seen != nil && p.Kind == posting.Profile && seen.Supersedes(p) {
-		r.noteRename(p, seen)
-		return seen
+	if p.Kind != posting.Profile {
+		return p
 	}
-	return p
+	newest := posting.Merge(p, r.Seen(p.Author))
+	r.noteRename(p, newest)
+	return newest
 }
 
-// See must come before any profile is shown. It returns the newest version of each that this peer
-// has seen, once that is on disk, so that not even a crash lets a profile go back.
+// See must come before any profile is shown. It returns each merged with what this peer
+// has seen, once that is on disk, so that not even a crash lets a field go back.
 func (r *Reader) See(profiles []*posting.Record) (newest []*posting.Record, err error) {
 	var unseen []*posting.Record
 	compare := func(tx store.Reader) error {
 		newest, unseen = slices.Clone(profiles), nil
 		for i, p := range profiles {
-			if seen := seenIn(tx, p.Author); seen == nil || p.Supersedes(seen) {
-				unseen = append(unseen, p)
-			} else {
-				newest[i] = seen
+			seen := seenIn(tx, p.Author)
+			if newest[i] = posting.Merge(seen, p); newest[i] != seen {
+				unseen = append(unseen, newest[i])
 			}
 		}
 		return nil
@@ -100,7 +100,7 @@ func (r *Reader) show(start time.Time, profiles []*posting.Record) (shown []*pos
 		if seen != nil {
 			shown = append(shown, seen)
 		}
-		all = all && seen != nil && !p.Supersedes(seen)
+		all = all && posting.Merge(seen, p) == seen
 	}
 	if all || r.ctx.Err() != nil {
 		return shown, all

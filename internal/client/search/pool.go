@@ -122,7 +122,8 @@ func (p *pool) verified(ref wire.Ref) []*posting.Record {
 }
 
 func (p *pool) add(r *posting.Record) {
-	if held, ok := p.newest[r.ID]; ok && !r.Supersedes(held.Record) || r.ID.Compare(p.low) < 0 || r.ID.Compare(p.high) > 0 {
+	held := p.newest[r.ID].Record
+	if r = posting.Merge(held, r); r == held || r.ID.Compare(p.low) < 0 || r.ID.Compare(p.high) > 0 {
 		return
 	}
 	if p.upgrade != nil {

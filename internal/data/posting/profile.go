@@ -4,10 +4,19 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/murmur-search/murmur/internal/data/text"
 )
+
+// A profile has four fields, each with the counter of the change that set it. If all counters are the same, the record
+// has format 1 or 2 and only one of them. In format 4 the body is one of
+//
+//	0 | counters (4 × 8) | length (2) | username | length (2) | display name | bio
+//	n | n × (length (2) | signed profile)
+//
+// The second is a merged profile, which anybody can make and whose own signature is blank.
 
 // Limits of a profile. Versions stay exact as JSON numbers.
 const (
@@ -22,34 +31,76 @@ func (s Signer) UsernameOnly() Signer {
 	return s
 }
 
-// Profile signs a version of the signer's profile.
+// Profile signs a version of the signer's profile that sets every field.
 func (s Signer) Profile(version uint64, username, displayName, bio string) (*Record, error) {
-	body := binary.BigEndian.AppendUint64(nil, version)
-	for _, field := range []string{username, displayName} {
-		body = append(binary.BigEndian.AppendUint16(body, uint16(len(field))), field...)
-	}
-	return s.sign(Profile, s.payload, append(body, bio...))
+	return s.ProfileOf(Fields{{version, username}, {version, displayName}, {version, bio}, {version, string(s.payload)}})
 }
 
-func (r *Record) parseProfile(format byte, body []byte) error {
-	if format > formatTwo || len(body) <= 8 {
-		return ErrMalformed
+// ProfileOf signs a profile with these fields.
+func (s Signer) ProfileOf(fields Fields) (*Record, error) {
+	version, payload := fields.Version(), []byte(fields[PayloadField].Value)
+	values := appendField(appendField(nil, []byte(fields[UsernameField].Value)), []byte(fields[DisplayNameField].Value))
+	values = append(values, fields[BioField].Value...)
+	if !slices.ContainsFunc(fields[:], func(f Field) bool { return f.Counter != version }) {
+		return s.sign(Profile, payload, append(binary.BigEndian.AppendUint64(nil, version), values...))
+	} else if len(payload) > MaxPayload {
+		return nil, errPayloadSize
 	}
-	if err := r.parseProfileFields(body); err != nil {
+	raw := append(withCounters(header(Profile, s.Key()), s.nonce(), payload), 0)
+	for _, field := range fields {
+		raw = binary.BigEndian.AppendUint64(raw, field.Counter)
+	}
+	return s.finish(append(raw, values...))
+}
+
+// withCounters turns a header into that of a profile in format 4.
+func withCounters(header []byte, nonce uint64, payload []byte) []byte {
+	header = withExtra(header, nonce, payload)
+	header[signatureSize] = byte(Profile)&^formatBits | formatFour
+	return header
+}
+
+func (r *Record) parseProfile(format byte, body []byte) (err error) {
+	r.ID = ID(r.Author)
+	switch {
+	case format == formatThree || len(body) <= 8:
+		return ErrMalformed
+	case format != formatFour:
+		r.Version, r.UsernameOnly = binary.BigEndian.Uint64(body), format == formatOne
+		err = r.parseValues(body[8:])
+	case body[0] == 0:
+		err = r.parseCounted(body[1:])
+	default:
+		err = r.parseMerged(int(body[0]), body[1:])
+	}
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	return nil
 }
 
-func (r *Record) parseProfileFields(body []byte) (err error) {
-	r.ID, r.Version, body = ID(r.Author), binary.BigEndian.Uint64(body), body[8:]
+var errCutShort = errors.New("a field runs past the end")
+
+func (r *Record) parseCounted(body []byte) error {
+	r.counters = new([len(Fields{})]uint64)
+	n, err := binary.Decode(body, binary.BigEndian, r.counters)
+	if err != nil {
+		return errCutShort
+	}
+	if r.Version = slices.Max(r.counters[:]); r.Version == slices.Min(r.counters[:]) {
+		return errors.New("a profile whose counters are all the same has format 2")
+	}
+	return r.parseValues(body[n:])
+}
+
+func (r *Record) parseValues(body []byte) (err error) {
 	for _, field := range []*string{&r.Username, &r.DisplayName} {
 		var ok bool
 		if *field, body, ok = cutField(body); !ok {
-			return errors.New("a field runs past the end")
+			return errCutShort
 		}
 	}
-	r.Text, r.UsernameOnly = string(body), Kind(r.Raw[signatureSize]) == Profile
+	r.Text = string(body)
 	if r.Version > MaxVersion {
 		return errors.New("the version is too high")
 	}

@@ -102,11 +102,15 @@ type Record struct {
 	// UsernameOnly marks a profile in format 1, which is in no shard but its username's. Copies of it were left
 	// under its former names and never brought up to date, so its other names must not find it there.
 	UsernameOnly bool
+	// Parts are the signed profiles of a merged one, that with the username first.
+	Parts []*Record
+	// counters are those of a signed profile in format 4.
+	counters *[len(Fields{})]uint64
 }
 
 // Parse decodes a record and checks its form, but not its signature. It copies raw.
 func Parse(raw []byte) (*Record, error) {
-	if len(raw) < headerSize || len(raw) > maxRecordSize {
+	if len(raw) < headerSize || len(raw) > maxRecordSize && !isMerged(raw) {
 		return nil, ErrMalformed
 	}
 	raw = bytes.Clone(raw)
@@ -206,14 +210,14 @@ func signedBytes(network [16]byte, raw []byte) []byte {
 	return append(append(append(signed, signedPrefix...), network[:]...), raw[signatureSize:]...)
 }
 
-// Supersedes reports whether r wins over another version with the same ID. It is a strict total
-// order, so merging by it gives one result in any order of arrival.
+// Supersedes reports whether r makes another version with the same ID needless. Of two profiles neither may, if each
+// has the newer of some field: see Merge.
 func (r *Record) Supersedes(other *Record) bool {
 	switch {
 	case r.Kind != other.Kind:
 		return r.Kind > other.Kind
-	case r.Version != other.Version:
-		return r.Version > other.Version
+	case r.Kind == Profile:
+		return r.Fields().Covers(other.Fields()) && compareProfiles(r, other) > 0
 	default:
 		return bytes.Compare(r.Sum[:], other.Sum[:]) > 0
 	}

@@ -30,6 +30,9 @@ func (v *Verifier) Verify(r *Record) error {
 	if (r.Kind == Post || r.Kind == Tombstone) && r.ID.Order() > OrderAt(v.Now().Add(ClockSlack)) {
 		return ErrFuture
 	}
+	if r.Parts != nil {
+		return v.verifyParts(r)
+	}
 	if !network.ProvesWork(r.Author[:], r.Nonce, v.Work) {
 		return ErrForged
 	}

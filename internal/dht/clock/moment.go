@@ -69,18 +69,6 @@ func (c *Clock) When(m *Moment) (earliest, likeliest time.Time, known bool) {
 	return time.UnixMicro(min(first, guess)), time.UnixMicro(guess), true
 }
 
-// MayHaveBeenRight reports whether a moment is of an earlier run, and its own reading lies before this one's start.
-func (c *Clock) MayHaveBeenRight(m *Moment) bool {
-	return m.Run != c.start.UnixNano() && m.Wall <= c.Now().Add(-c.passed()).UnixMicro()+slack
-}
-
-// MayHaveBeenPutRight reports whether a moment is of an earlier run, and the wall clock is right now.
-// Only the moment's floor and this run's start, which it returns, then bound it for sure.
-func (c *Clock) MayHaveBeenPutRight(m *Moment) (started time.Time, may bool) {
-	now := c.Now()
-	return now.Add(-c.passed()), m.Run != c.start.UnixNano() && now.Round(0).Sub(c.wall()).Abs().Microseconds() <= slack
-}
-
 // squeeze fits a day's moments into a second, in their order.
 const squeeze = 24 * 60 * 60
 

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"iter"
@@ -103,20 +104,49 @@ func (d *directory) named(prefix string) iter.Seq[naming] {
 }
 
 func (c *checker) judgeProfile(result *history.Profile) flaw {
-	if wrong := checkSignature(result.Key, result.Signed, result.Signature, result.Username); wrong != "" {
+	if wrong := checkProfileSignatures(result); wrong != "" {
 		return flaw{Forged, wrong}
 	}
-	verdict := flaw{NeverPublished, "no client sent it"}
-	for _, v := range c.profiles.versions[result.Key] {
-		switch same := v.username == result.Username && v.displayName == result.DisplayName && v.bio == result.Bio; {
-		case same && v.refused:
-			verdict = flaw{RefusedAppears, "its author was told that it was over the rate"}
-		case same && (v.number == result.Version || v.open()):
-			return flaw{}
-		}
-	}
-	if verdict.kind == NeverPublished && len(c.writes.Lost) > 0 {
+	// The lab's updates set every field, so only those that have the same version can merge into a mixture.
+	versions := slices.DeleteFunc(slices.Clone(c.profiles.versions[result.Key]), func(v *version) bool {
+		return !v.open() && v.number != result.Version
+	})
+	accepted := slices.DeleteFunc(slices.Clone(versions), func(v *version) bool { return v.refused })
+	switch {
+	case haveFields(accepted, result):
+		return flaw{}
+	case haveFields(versions, result):
+		return flaw{RefusedAppears, "its author was told that it was over the rate"}
+	case len(c.writes.Lost) > 0:
 		return flaw{}
 	}
-	return verdict
+	return flaw{NeverPublished, "no client sent it"}
+}
+
+// haveFields reports whether each field of a result is that of one of some versions.
+func haveFields(versions []*version, result *history.Profile) bool {
+	var username, displayName, bio bool
+	for _, v := range versions {
+		username = username || v.username == result.Username
+		displayName = displayName || v.displayName == result.DisplayName
+		bio = bio || v.bio == result.Bio
+	}
+	return username && displayName && bio
+}
+
+// checkProfileSignatures wants the username in the result's own signed bytes, and each other field in those or in a
+// merged version's.
+func checkProfileSignatures(result *history.Profile) (wrong string) {
+	wrong = checkSignature(result.Key, result.Signed, result.Signature, result.Username)
+	signed := [][]byte{result.Signed}
+	for _, version := range result.Merged {
+		wrong = cmp.Or(wrong, checkSignature(result.Key, version.Signed, version.Signature, ""))
+		signed = append(signed, version.Signed)
+	}
+	for _, value := range []string{result.DisplayName, result.Bio, string(result.Payload)} {
+		if !slices.ContainsFunc(signed, func(b []byte) bool { return bytes.Contains(b, []byte(value)) }) {
+			wrong = cmp.Or(wrong, "a field is in none of its signed versions")
+		}
+	}
+	return wrong
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"maps"
 	"slices"
@@ -346,6 +347,14 @@ func (s *scene) seeThenRegress() *history.Lookup {
 	return s.lookUp(history.Lookup{Key: s.new.Key}, s.new)
 }
 
+// mergeBio shows bob with a bio from another version.
+func (s *scene) mergeBio(signer string) {
+	signed := []byte("spam")
+	s.new.Bio = string(signed)
+	s.new.Merged = []history.SignedVersion{{Signed: signed, Signature: ed25519.Sign(secretOf(signer), signed)}}
+	s.readProfile("bob")
+}
+
 var profilePlants = []plant{
 	{"profile goes back", WentBack, func(s *scene) { s.seeThenRegress() }},
 	{"goes back under a flag", WentBack, func(s *scene) { flag(&s.seeThenRegress().Answer) }},
@@ -382,7 +391,9 @@ var profilePlants = []plant{
 	{"wrong prefix", NotMatching, func(s *scene) { s.lookUp(history.Lookup{Query: "zed"}, s.new) }},
 	{"another's profile", NotMatching, func(s *scene) { s.lookUp(history.Lookup{Key: keyOf("eve")}, s.new) }},
 	{"altered username", Forged, func(s *scene) { s.new.Username = "robo"; s.readProfile("bob") }},
-	{"altered bio", NeverPublished, func(s *scene) { s.new.Bio = "spam"; s.readProfile("bob") }},
+	{"altered bio", Forged, func(s *scene) { s.new.Bio = "spam"; s.readProfile("bob") }},
+	{"a bio that nobody sent", NeverPublished, func(s *scene) { s.mergeBio("bob") }},
+	{"a bio that another key signed", Forged, func(s *scene) { s.mergeBio("eve") }},
 }
 
 func TestPlantedFaults(t *testing.T) {

@@ -149,7 +149,7 @@ func (w *world) update(author, username string) *history.Profile { return w.name
 func (w *world) name(author, username, displayName string) *history.Profile {
 	w.count++
 	p := &history.Profile{Key: keyOf(author), Username: username, DisplayName: displayName, Version: uint64(w.count)}
-	p.Signed = fmt.Append(nil, p.Version, username)
+	p.Signed = fmt.Append(nil, p.Version, username, displayName)
 	p.Signature = ed25519.Sign(secretOf(author), p.Signed)
 	w.profiles[p.Key] = p
 	w.Add(history.Update{Op: w.op(), Key: p.Key, Username: username, DisplayName: displayName, Version: p.Version, State: history.Saved})

@@ -117,7 +117,11 @@ func postDigest(p *Post) digest {
 }
 
 func profileDigest(p *Profile) digest {
-	return digestOf(p.Version, p.Signed, p.Signature, p.Key, p.Username, p.DisplayName, p.Bio)
+	fields := []string{p.Key, p.Username, p.DisplayName, p.Bio}
+	for _, version := range p.Merged {
+		fields = append(fields, string(version.Signed), string(version.Signature))
+	}
+	return digestOf(p.Version, p.Signed, p.Signature, fields...)
 }
 
 func digestOf(number uint64, signed, signature []byte, fields ...string) digest {

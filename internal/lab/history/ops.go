@@ -1,6 +1,10 @@
 package history
 
-import "time"
+import (
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+)
 
 // Op is what every client request has in common.
 type Op struct {
@@ -68,7 +72,12 @@ type Profile struct {
 	Payload     []byte `json:"payload,omitempty"`
 	Signed      []byte `json:"signed"`
 	Signature   []byte `json:"signature"`
+	// Merged are the other signed versions that it has fields from.
+	Merged []SignedVersion `json:"merged,omitempty"`
 }
+
+// SignedVersion is a version of a profile as its author signed it.
+type SignedVersion = api.SignedVersion
 
 // Answer is a page of posts or of profiles.
 type Answer[T Post | Profile] struct {

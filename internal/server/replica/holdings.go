@@ -86,19 +86,17 @@ type merged struct {
 	owesCard  bool
 }
 
-// merge stores an entry, unless the store has it or a later version.
+// merge stores what an entry and the version in the store come to.
 func (r *Replica) merge(w store.Writer, e *shard.Entry, m *merged) error {
-	key, value := e.Encode()
+	key := e.Key()
 	wins, rival, err := against(w.Get(store.Postings, key[:]), e)
 	if err == nil && rival != nil {
-		var owed *duty
-		if owed, err = r.noteDisplaced(w, e, rival, wins); owed != nil {
-			m.displaced = append(m.displaced, owed)
-		}
+		e, err = r.meet(w, e, rival, m)
 	}
 	if err != nil || !wins {
 		return err
 	}
+	_, value := e.Encode()
 	if !m.bulk {
 		owed, err := r.oweCard(w, e)
 		if err != nil {
@@ -110,7 +108,7 @@ func (r *Replica) merge(w store.Writer, e *shard.Entry, m *merged) error {
 	return cmp.Or(w.Put(store.Postings, key[:], value), sieve.Forget(w, key))
 }
 
-// against compares an entry with the stored value under its key. rival is a different version stored there.
+// against reports whether an entry adds to the stored value under its key. rival is a different version stored there.
 func against(stored shard.Value, e *shard.Entry) (wins bool, rival *posting.Record, err error) {
 	if stored == nil || e.Record == nil || stored.Sum() == e.Record.Sum {
 		return stored == nil, nil, nil
@@ -121,7 +119,7 @@ func against(stored shard.Value, e *shard.Entry) (wins bool, rival *posting.Reco
 	if rival.Kind == posting.Claim && rival.Author != e.Record.Author {
 		return false, nil, nil // it would free the rival's slot. Copies differ until both lapse.
 	}
-	return e.Record.Supersedes(rival), rival, nil
+	return !rival.Supersedes(e.Record), rival, nil
 }
 
 func (r *Replica) noteKept(e *shard.Entry, bulk bool) {

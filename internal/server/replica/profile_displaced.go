@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -25,47 +24,43 @@ type duty struct {
 type displacements struct {
 	// owed holds the displaced versions whose shards the courier has been told to clear, and whether the duty is foremost.
 	owed *lru.Cache[posting.Sum, bool]
-	// forerunners has the version that each recent profile has displaced in its author's shard.
-	forerunners *lru.Cache[posting.ID, []byte]
 }
 
 func newDisplacements() displacements {
 	owed, _ := lru.New[posting.Sum, bool](1024) // fails only for a size below 1
-	forerunners, _ := lru.New[posting.ID, []byte](1024)
-	return displacements{owed, forerunners}
+	return displacements{owed}
 }
 
-// forerunnerOf is for a writer who repeats a profile. It may have missed the first answer, and must still take in the
-// changes that it has displaced.
-func (d displacements) forerunnerOf(e *shard.Entry) [][]byte {
-	if forerunner, known := d.forerunners.Peek(e.Record.ID); known && e.IsAtAuthor() {
-		return [][]byte{forerunner}
+// meet returns what an entry and the stored version come to, and takes on the duty for each that this displaces.
+func (r *Replica) meet(w store.Writer, e *shard.Entry, stored *posting.Record, m *merged) (*shard.Entry, error) {
+	winner := e
+	if both := posting.Merge(stored, e.Record); both != e.Record {
+		winner = &shard.Entry{Shard: e.Shard, Record: both}
 	}
-	return nil
-}
-
-func (d displacements) noteForerunner(winner, loser *posting.Record) {
-	if winner.IsRemoval() { // it takes nothing in, and nothing may be left
-		d.forerunners.Remove(winner.ID)
-	} else if winner.Kind == posting.Profile {
-		d.forerunners.Add(winner.ID, bytes.Clone(loser.Raw))
+	for _, loser := range []*posting.Record{stored, e.Record} {
+		if loser == winner.Record {
+			continue
+		}
+		owed, err := r.noteDisplaced(w, winner, loser, winner.Record != stored)
+		if err != nil {
+			return nil, err
+		} else if owed != nil {
+			m.displaced = append(m.displaced, owed)
+		}
 	}
+	return winner, nil
 }
 
 // noteDisplaced gives that duty to every holder of an author's shard at which two versions meet, in case the author's
-// device never knew of both. After a cut any of them may have had the only copy of the loser. It returns nil if there is none.
-func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, rival *posting.Record, wins bool) (*duty, error) {
-	winner, loser := e.Record, rival
-	if !wins {
-		winner, loser = loser, winner
-	} else if e.IsAtAuthor() {
-		r.displaced.noteForerunner(winner, loser)
-	}
+// device never knew of both. After a cut any of them may have had the only copy of the loser. It returns nil if there
+// is none. isNew is false if the store had the winner already.
+func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, loser *posting.Record, isNew bool) (*duty, error) {
+	winner := e.Record
 	if !e.IsAtAuthor() || winner.Kind == loser.Kind && winner.SameNames(loser) {
 		return nil, nil
 	}
 	// Once is enough, however often a neighbour brings the old version back.
-	if !wins && r.displaced.owed.Contains(loser.Sum) {
+	if !isNew && r.displaced.owed.Contains(loser.Sum) {
 		return nil, nil
 	}
 	rank := ring.Replicas

@@ -59,7 +59,8 @@ func (p *leftoverPass) step() (more bool) {
 			present, _ = p.Find(p.ctx, shard.Author(e.Record.Author, shard.People), e.Record.ID) // any later version is better
 			p.present[e.Record.Author], lookedUp = present, true
 		}
-		if present != nil && present.Kind == posting.Profile && present.Author == e.Record.Author && present.Supersedes(e.Record) {
+		if present != nil && present.Kind == posting.Profile && present.Author == e.Record.Author &&
+			posting.Merge(e.Record, present) != e.Record {
 			later = append(later, shard.Entry{Shard: e.Shard, Record: present})
 		}
 	}

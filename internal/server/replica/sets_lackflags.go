@@ -123,7 +123,7 @@ func (r *Replica) keysIn(all spans) (keys []shard.Key) {
 // termsOfUnfound gives none for a record that has only been moved to another shard, or been replaced.
 func (r *Replica) termsOfUnfound(e *shard.Entry) (terms []shard.Term, sure bool) {
 	found, sure := r.Find(r.ctx, shard.Shard{Home: e.Shard.Home}, e.Record.ID)
-	if found != nil && !e.Record.Supersedes(found) {
+	if posting.Merge(found, e.Record) == found {
 		return nil, true
 	}
 	return shard.TermsOf(e.Record), sure

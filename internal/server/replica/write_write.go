@@ -174,8 +174,6 @@ func (r *Replica) write(ctx context.Context, w *wire.Write, record *posting.Reco
 	if written := r.consider(ctx, w.Shard, w.Shard.OrderOf(record.ID), w.Hinted, w.Insists, held); written.Outcome != wire.Wanted {
 		if written.Outcome == wire.Redirected {
 			r.handovers.noteRedirected(&entry)
-		} else if record.Kind == posting.Profile {
-			written.Others = r.displaced.forerunnerOf(&entry)
 		}
 		return r.withUncleared(written, entry), nil
 	}
@@ -201,6 +199,9 @@ func (r *Replica) write(ctx context.Context, w *wire.Write, record *posting.Reco
 		written, err := r.swap(entry)
 		return r.withUncleared(written, entry), err
 	}
+	if record.Kind == posting.Profile {
+		return r.swap(entry)
+	}
 	replaces := record.Kind == posting.Tombstone && r.holds(entry.Key())
 	if err := r.keep([]shard.Entry{entry}, false); err != nil {
 		return wire.Written{}, err
@@ -218,17 +219,27 @@ func (r *Replica) withUncleared(written wire.Written, e shard.Entry) wire.Writte
 	return written
 }
 
-// swap stores a record in its author's shard and names the version that it met. Of two that were admitted side
-// by side, such as two renames or a post and its delete, one thus learns of the other, and clears the loser's terms.
+// swap stores a profile, or a record in its author's shard, and names the version that it met. Of two that were
+// admitted side by side, such as two renames or a post and its delete, one thus learns of the other, and clears the
+// loser's terms.
 func (r *Replica) swap(entry shard.Entry) (wire.Written, error) {
 	written, key := wire.Written{Outcome: wire.Stored}, entry.Key()
 	err := r.keepIf([]shard.Entry{entry}, false, func(tx store.Writer) error {
-		if held := shard.Value(tx.Get(store.Postings, key[:])); held != nil {
+		if held := shard.Value(tx.Get(store.Postings, key[:])); held != nil && tellsMore(held, entry.Record) {
 			written.Others = [][]byte{bytes.Clone(held.Record())}
 		}
 		return nil
 	})
 	return written, err
+}
+
+// tellsMore is false for an earlier version of a profile with the same names, which is of no use to the writer.
+func tellsMore(held shard.Value, written *posting.Record) bool {
+	if written.Kind != posting.Profile {
+		return true
+	}
+	other, err := posting.Parse(held.Record())
+	return err == nil && (!written.Supersedes(other) || !written.SameNames(other))
 }
 
 func (r *Replica) holds(key shard.Key) bool {

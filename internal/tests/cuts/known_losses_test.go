@@ -95,26 +95,3 @@ func TestKnownBugReplacingMachinesQuicklyFlagsEveryAnswer(t *testing.T) {
 		return bug
 	})
 }
-
-// The retired may have saved another version, which the change would have to meet.
-func TestKnownBugProfilesWaitForADayAfterHalfAreRetired(t *testing.T) {
-	OverDays(t, 8, 0, func(t *testing.T, c *Calendar) {
-		author := c.Peers[0]
-		Must(author.SetProfile(c.Ctx, api.ProfileDraft{Username: "heron"}))
-		c.Retire(crash(c.World, 4), c.Peers[4:])
-		time.Sleep(2 * time.Minute)
-		expectWhole := c.SaveAllOverTheRing()
-		Must(author.SetProfile(c.Ctx, api.ProfileDraft{Username: "heron", Bio: "wades"}))
-		time.Sleep(time.Minute)
-		knownbug.Always(t, func() error {
-			if len(Must(author.Pending(c.Ctx))) > 0 {
-				return errors.New("a change of a profile is pending three minutes after the retirement")
-			}
-			return nil
-		})
-		c.RunFor(25 * time.Hour)
-		time.Sleep(time.Minute)
-		expectWhole(author)
-		c.Drain(author)
-	})
-}

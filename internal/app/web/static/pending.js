@@ -21,7 +21,7 @@ const holds = {
   purge: "is held, since all posts were deleted and this one may be from before that",
   flag: "waits until the network can tell whether all posts were deleted meanwhile",
   posts: "is held, since those are from other devices and may be newer than your request",
-  profile: "is held, since another device changed the profile before it could go out",
+  profile: "is held, since another device has changed the same field, or removed the profile",
 };
 const confirmations = { post: "Publish", delete: "Delete", profile: "Save", purge: "Delete" };
 const moment = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
@@ -80,10 +80,13 @@ async function confirm({ id }) {
   deciding.delete(id);
 }
 
-function describe({ id, kind, text, profile, import: name, undecided }) {
+const isRemoval = ({ profile, sets }) => !profile.username && sets?.includes("username");
+
+function describe({ id, kind, text, profile, sets, import: name, undecided }) {
   if (undecided) return `${count(undecided.length, "post")} still public`;
   if (kind === "purge") return name ? `The posts of the import “${name}”` : "All posts";
-  if (profile) return profile.username ? [`@${profile.username}`, profile.display_name, profile.bio].filter(Boolean).join(" · ") : "No profile";
+  if (profile && isRemoval({ profile, sets })) return "No profile";
+  if (profile) return [profile.username && `@${profile.username}`, profile.display_name, profile.bio].filter(Boolean).join(" · ");
   return text || id;
 }
 
@@ -111,9 +114,9 @@ function lineFor(write) {
   const identity = { name: write.as || write.key, key: write.key, isOwn: !write.as };
   let action = null;
   if (write.kind === "post") action = draftButton("Edit again", line, identity, write);
-  // An empty field may be one that the edit did not name, and must not wipe anything out.
-  const named = Object.entries(write.profile ?? {}).filter(([, value]) => value);
-  if (named.length > 0) action = editButton(line, identity, Object.fromEntries(named));
+  // The other fields are the version's before, which may have changed since.
+  const named = (write.sets ?? []).map((field) => [field, write.profile[field] ?? ""]);
+  if (named.length > 0 && !isRemoval(write)) action = editButton(line, identity, Object.fromEntries(named));
   return { ...line, show: (state, text) => line.show(state, text, action) };
 }
 
