@@ -70,32 +70,3 @@ func TestDeletesGoOnWhileTheAuthorsRangeIsInDoubt(t *testing.T) {
 		}
 	})
 }
-
-// The lost replicas may hold another version, whose name would go on showing it.
-func TestARenameIsPendingWhileItsAuthorsRangeIsInDoubt(t *testing.T) {
-	InWorld(t, 16, 1000, func(t *testing.T, w *World) {
-		author := w.Peers[0]
-		Must(author.SetProfile(w.Ctx, api.ProfileDraft{Username: "heron"}))
-		home := shard.Author(Must(posting.ParseKey(Must(author.Identities(w.Ctx))[0].Key)), shard.People).Home
-		lost := slices.DeleteFunc(slices.Clone(w.Peers[1:]), func(p *Peer) bool {
-			_, serving := p.Serving(home)
-			return !serving
-		})[:3]
-		w.Drain(author)
-		for _, p := range lost {
-			w.Kill(p)
-		}
-
-		Must(author.SetProfile(w.Ctx, api.ProfileDraft{Username: "egret"}))
-		w.Eventually("the new name is found", func() bool {
-			return len(Must(author.People(w.Ctx, api.Request{Query: "egret"})).Results) == 1
-		})
-		if time.Sleep(3 * Due); Must(author.Status(w.Ctx)).Outbox == 0 {
-			t.Fatal("the rename was taken for saved")
-		}
-		for _, p := range lost {
-			w.Start(p)
-		}
-		w.Drain(author)
-	})
-}

@@ -12,8 +12,7 @@ import (
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
-// This is why a profile waits after a retirement. Until the retired return, the phone and its side see just what they
-// would see if its folder had no copy.
+// Until the retired return, the phone and its side see just what they would see if its folder had no copy.
 func TestAnEditAfterARetirementKeepsOneThatTheRetiredSaved(t *testing.T) {
 	InWorld(t, 10, 100, func(t *testing.T, w *World) {
 		members := slices.Clone(w.Peers)
@@ -34,12 +33,15 @@ func TestAnEditAfterARetirementKeepsOneThatTheRetiredSaved(t *testing.T) {
 		w.Retire(sleepers, most)
 		time.Sleep(2 * time.Minute)
 		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("wades")}))
-		time.Sleep(time.Minute)
+		w.Drain(phone)
 		heal()
 		time.Sleep(10 * time.Minute)
-		shown := Must(phone.Profile(w.Ctx, key)).Results[0]
-		if shown.DisplayName != "Grey" || shown.Bio != "wades" {
-			t.Errorf("the name is %q and the bio %q", shown.DisplayName, shown.Bio)
+		w.ExpectProfile(key, "heron/Grey/wades/")
+		for _, name := range []string{"heron", "grey"} {
+			found := Must(w.Phone().People(w.Ctx, api.Request{Query: name})).Results
+			if len(found) != 1 || found[0].DisplayName != "Grey" || found[0].Bio != "wades" {
+				t.Errorf("%s finds %+v", name, found)
+			}
 		}
 	})
 }

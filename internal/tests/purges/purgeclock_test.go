@@ -44,7 +44,7 @@ func TestAClockThatIsSetBackUndoesNoLeaving(t *testing.T) {
 		time.Sleep(Due)
 		w.RestartOffline(phone, -time.Hour)
 		Offline(phone, false)
-		w.ExpectHeld(phone, api.ByPurge)
+		w.ExpectHeld(phone, api.ByPurge, api.ByProfile)
 		w.ExpectProfile(key, "")
 		w.ExpectShown("regret")
 	})

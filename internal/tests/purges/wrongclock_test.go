@@ -1,9 +1,9 @@
 package purges_test
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,6 +16,7 @@ func TestASlowClockSparesNothing(t *testing.T) {
 		phone := w.Phone()
 		laptop := w.LaptopOf(phone)
 		key := Must(laptop.SetProfile(w.Ctx, api.ProfileDraft{Username: "heron"})).Key
+		Must(phone.Profile(w.Ctx, key))
 		one := w.Save(phone, api.Draft{Text: "one"})
 		w.Save(laptop, api.Draft{Text: "tide"})
 		Must(App(phone).Publish(w.Ctx, api.Draft{Text: "app"}))
@@ -59,13 +60,13 @@ func TestAnEditByAFastClockUndoesNoLaterOne(t *testing.T) {
 	for name, c := range map[string]struct {
 		later *api.ProfileChange
 		want  string
-		// confirmed is the profile once the held changes are made. If it is empty, none may be held.
-		confirmed string
+		// held is the number of changes that wait for the member.
+		held int
 	}{
-		"removed":   {&api.ProfileChange{Remove: true}, "", ""},
-		"renamed":   {&api.ProfileChange{Username: new("stork")}, "stork///", "egret/Great/wades/"},
-		"rewritten": {&rewrite, "stork/White/nests/", "egret/Great/wades/"},
-		"untouched": {nil, "egret/Great/wades/", ""},
+		"removed":   {&api.ProfileChange{Remove: true}, "", 3},
+		"renamed":   {&api.ProfileChange{Username: new("stork")}, "stork/Great/wades/", 1},
+		"rewritten": {&rewrite, "stork/White/nests/", 3},
+		"untouched": {nil, "egret/Great/wades/", 0},
 	} {
 		for restarts := range 2 {
 			t.Run(fmt.Sprint(name, restarts), func(t *testing.T) {
@@ -85,15 +86,13 @@ func TestAnEditByAFastClockUndoesNoLaterOne(t *testing.T) {
 						w.RestartOffline(phone, time.Hour)
 					}
 					Offline(phone, false)
-					if c.confirmed != "" {
-						held := w.ExpectHeld(phone, api.ByProfile, api.ByProfile, api.ByProfile)
-						w.ExpectProfile(key, c.want)
-						for _, edit := range held {
-							Must(phone.Confirm(w.Ctx, edit.ID))
-						}
+					held := w.ExpectHeld(phone, slices.Repeat([]api.Hold{api.ByProfile}, c.held)...)
+					if w.ExpectProfile(key, c.want); c.held > 0 {
+						// The first replaces the whole profile, so nothing is in the way of the others.
+						Must(phone.Confirm(w.Ctx, held[0].ID))
 					}
 					w.Drain(phone)
-					w.ExpectProfile(key, cmp.Or(c.confirmed, c.want))
+					w.ExpectProfile(key, "egret/Great/wades/")
 					if version := Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "crane"})).Version; version > uint64(time.Now().UnixMilli()) {
 						w.T.Errorf("the next version is %d ms ahead", version-uint64(time.Now().UnixMilli()))
 					}

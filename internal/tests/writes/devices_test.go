@@ -33,8 +33,6 @@ type madeChange struct {
 	api.ProfileChange
 	// pendingID is empty for one that was saved at once.
 	pendingID string
-	// unseen are the ids of the writes that other devices had pending when it was made.
-	unseen []string
 }
 
 func (m *member) act(value string) {
@@ -60,23 +58,19 @@ func (m *member) act(value string) {
 	time.Sleep(5 * time.Second)
 }
 
-// restart keeps clear of two known bugs. The fast clock is not far ahead, since a delete of a first id waits for its
-// date. And no clock is set while a profile is pending, since that can leave no trace of when it was made.
+// restart keeps clear of a known bug. The fast clock is not far ahead, since a delete of a first id waits for its date.
 func (m *member) restart(device *Peer) {
-	isProfile := func(write api.PendingWrite) bool { return write.Kind == api.ProfileWrite }
-	if !slices.ContainsFunc(Must(device.Pending(m.Ctx)), isProfile) {
-		m.ahead[device] = []time.Duration{0, 30 * time.Second, -time.Hour}[rand.IntN(3)]
-	}
+	m.ahead[device] = []time.Duration{0, 30 * time.Second, -time.Hour}[rand.IntN(3)]
 	m.RestartOffline(device, m.ahead[device])
 }
 
 func (m *member) change(device *Peer, change api.ProfileChange) {
-	before, unseen := Must(device.Pending(m.Ctx)), m.pendingBeside(device)
+	before := Must(device.Pending(m.Ctx))
 	_, err := device.ChangeProfile(m.Ctx, change)
 	if errors.Is(err, api.ErrInvalid) || errors.Is(err, api.ErrUnavailable) { // an edit found no profile
 		return
 	}
-	made := madeChange{ProfileChange: Must(change, err), unseen: unseen}
+	made := madeChange{ProfileChange: Must(change, err)}
 	for _, write := range Must(device.Pending(m.Ctx)) {
 		isOld := slices.ContainsFunc(before, func(old api.PendingWrite) bool { return old.ID == write.ID })
 		if write.Kind == api.ProfileWrite && !isOld {
@@ -84,17 +78,6 @@ func (m *member) change(device *Peer, change api.ProfileChange) {
 		}
 	}
 	m.changes = append(m.changes, made)
-}
-
-func (m *member) pendingBeside(device *Peer) (ids []string) {
-	for _, other := range m.devices {
-		for _, write := range Must(other.Pending(m.Ctx)) {
-			if other != device {
-				ids = append(ids, write.ID)
-			}
-		}
-	}
-	return ids
 }
 
 // post replies to the device's last post, by the id of its first receipt.
@@ -151,32 +134,11 @@ func (m *member) expectLastChange() {
 		m.ExpectProfile(m.key, *last.Username+"///")
 	default:
 		for _, shown := range Must(m.Peers[1].Profile(m.Ctx, m.key)).Results {
-			if want := possibleBios(m.changes); !slices.Contains(want, shown.Bio) {
-				m.T.Fatalf("the bio is %q, want one of %q", shown.Bio, want)
+			if shown.Bio != *last.Bio {
+				m.T.Fatalf("the bio is %q, want %q", shown.Bio, *last.Bio)
 			}
 		}
 	}
-}
-
-// possibleBios returns that of the last change. If that may have been dropped, it adds those that the others give.
-func possibleBios(changes []madeChange) (bios []string) {
-	for i, change := range slices.Backward(changes) {
-		if change.Remove {
-			break
-		}
-		if bios = append(bios, *change.Bio); change.Username != nil || !change.mayHaveMetRemoval(changes[:i]) {
-			break
-		}
-	}
-	return bios
-}
-
-// mayHaveMetRemoval reports whether each profile since a removal was pending on another device when an edit was made.
-func (c madeChange) mayHaveMetRemoval(earlier []madeChange) (removed bool) {
-	for _, change := range earlier {
-		removed = change.Remove || removed && (change.Username == nil || slices.Contains(c.unseen, change.pendingID))
-	}
-	return removed
 }
 
 func (m *member) expectPosts() {

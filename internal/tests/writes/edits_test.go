@@ -25,26 +25,28 @@ func TestAnOfflineEditChangesOnlyItsOwnFields(t *testing.T) {
 		phone := w.Phone()
 		key := Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "heron"})).Key
 		laptop, tablet := w.LaptopOf(phone), w.LaptopOf(phone)
-		editOffline := func(device *Peer, change api.ProfileChange) {
+		editOffline := func(device *Peer, change api.ProfileChange, held ...api.Hold) []api.PendingWrite {
 			Offline(device, true)
 			Must(device.ChangeProfile(w.Ctx, change))
 			w.Restart(device)
 			Offline(device, false)
-			w.Drain(device)
+			return w.ExpectHeld(device, held...)
 		}
-		Must(laptop.SetProfile(w.Ctx, api.ProfileDraft{Username: "egret", DisplayName: "White", Payload: []byte("picture")}))
+		rename := api.ProfileChange{Username: new("egret"), DisplayName: new("White"), Payload: new([]byte("picture"))}
+		Must(laptop.ChangeProfile(w.Ctx, rename))
 		editOffline(phone, api.ProfileChange{Bio: new("wades")})
 		w.ExpectProfile(key, "egret/White/wades/picture")
 		if old := Must(w.Peers[1].People(w.Ctx, api.Request{Query: "heron"})).Results; len(old) > 0 {
 			t.Fatalf("the old name finds %+v", old)
 		}
 
-		// The tablet has never seen the profile.
-		editOffline(tablet, api.ProfileChange{Username: new("stork"), DisplayName: new(""), Bio: new("nests")})
+		// The tablet has never seen the profile, so it asks before it replaces anything.
+		rewrite := api.ProfileChange{Username: new("stork"), DisplayName: new(""), Bio: new("nests")}
+		Must(tablet.Confirm(w.Ctx, editOffline(tablet, rewrite, api.ByProfile)[0].ID))
 		w.ExpectProfile(key, "stork//nests/picture")
 
 		Must(laptop.RemoveProfile(w.Ctx, ""))
-		editOffline(phone, api.ProfileChange{Bio: new("back")})
+		editOffline(phone, api.ProfileChange{Bio: new("back")}, api.ByProfile)
 		w.ExpectProfile(key, "")
 	})
 }
@@ -85,7 +87,7 @@ func TestOfflineRenamesCostInProportionToTheirNumber(t *testing.T) {
 }
 
 func TestAnAppsEditsAtOnceAreBothKept(t *testing.T) {
-	InWorldWithWork(t, 100, func(t *testing.T, w *World, phone *Peer) {
+	InWorldWithWork(t, 100, func(_ *testing.T, w *World, phone *Peer) {
 		key := Must(App(phone).SetProfile(w.Ctx, api.ProfileDraft{Username: "heron"})).Key
 		var edits sync.WaitGroup
 		for _, change := range []api.ProfileChange{{Bio: new("wades")}, {DisplayName: new("Grey")}, {Payload: new([]byte("picture"))}} {
@@ -95,9 +97,11 @@ func TestAnAppsEditsAtOnceAreBothKept(t *testing.T) {
 		w.ExpectProfile(key, "heron/Grey/wades/picture")
 
 		Offline(phone, true)
-		if _, err := App(phone).ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("stale")}); !errors.Is(err, api.ErrUnavailable) {
-			t.Fatalf("an edit that cannot read the profile: %v", err)
-		}
+		Must(App(phone).ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("nests")}))
+		Must(App(w.Peers[1]).ChangeProfile(w.Ctx, api.ProfileChange{Username: new("stork")}))
+		Offline(phone, false)
+		w.Drain(phone)
+		w.ExpectProfile(key, "stork/Grey/nests/picture")
 	})
 }
 
@@ -169,6 +173,7 @@ func TestSavingAnOldProfileAnewDoesNotDropAPendingRename(t *testing.T) {
 		for _, device := range []*Peer{laptop, phone} {
 			Must(device.CreateIdentity(w.Ctx, api.DefaultIdentity, node.SecretOf(key.PrivateKey)))
 		}
+		Must(phone.Profile(w.Ctx, key.hex))
 		Offline(phone, true)
 		Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "egret"}))
 		w.Restart(laptop)
@@ -180,20 +185,14 @@ func TestSavingAnOldProfileAnewDoesNotDropAPendingRename(t *testing.T) {
 }
 
 func TestAProfileIsNotSavedOnOneReplicasWordOfALaterOne(t *testing.T) {
-	t.Run("a removal", func(t *testing.T) {
-		afterOneReplicasWord(t, "", func(w *World, phone *Peer, key string) {
-			w.Drain(phone)
-			w.ExpectProfile(key, "")
+	for _, username := range []string{"", "stork"} {
+		t.Run(username, func(t *testing.T) {
+			afterOneReplicasWord(t, username, func(w *World, phone *Peer, key string) {
+				Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID))
+				w.ExpectProfile(key, "egret///")
+			})
 		})
-	})
-	t.Run("a rename", func(t *testing.T) {
-		afterOneReplicasWord(t, "stork", func(w *World, phone *Peer, key string) {
-			time.Sleep(Due)
-			w.ExpectProfile(key, "stork///") // the version that holds the edit is seen through
-			Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID))
-			w.ExpectProfile(key, "egret///")
-		})
-	})
+	}
 }
 
 // afterOneReplicasWord has a phone rename heron to egret, and be shown a later version with some username.

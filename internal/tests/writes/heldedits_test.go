@@ -2,6 +2,7 @@ package writes_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -10,7 +11,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/peerid"
-	"github.com/murmur-search/murmur/internal/client/publish"
+	"github.com/murmur-search/murmur/internal/client/profile"
 	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
@@ -57,7 +58,7 @@ func TestAnEditDoesNotInheritTheVersionOfAFastClock(t *testing.T) {
 		time.Sleep(Due)
 		Must(laptop.RemoveProfile(w.Ctx, ""))
 		Offline(phone, false)
-		w.Drain(phone)
+		w.ExpectHeld(phone, api.ByProfile, api.ByProfile)
 		w.ExpectProfile(key, "")
 	})
 }
@@ -76,7 +77,7 @@ func TestOneDevicesEditsKeepTheirOrderWhateverItsClockDoes(t *testing.T) {
 	})
 }
 
-func TestAnEditIsHeldIfALaterOneOfOtherFieldsOvertakesIt(t *testing.T) {
+func TestOfflineEditsMergeWithAnotherDevicesOfOtherFields(t *testing.T) {
 	for _, payload := range []string{"", "picture"} {
 		test := func(w *World, phone, laptop *Peer, key string) {
 			Offline(phone, true)
@@ -87,15 +88,6 @@ func TestAnEditIsHeldIfALaterOneOfOtherFieldsOvertakesIt(t *testing.T) {
 				Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Payload: new([]byte(payload))}))
 			}
 			Offline(phone, false)
-			w.ExpectHeld(phone, api.ByProfile, api.ByProfile)
-			w.Restart(phone)
-			w.ExpectProfile(key, "stork///"+payload)
-			for _, held := range w.ExpectHeld(phone, api.ByProfile, api.ByProfile) {
-				if held.Profile.Username != "stork" {
-					w.T.Errorf("it is listed as %+v", held.Profile)
-				}
-				Must(phone.Confirm(w.Ctx, held.ID))
-			}
 			w.Drain(phone)
 			w.ExpectProfile(key, "stork/Grey/wades/"+payload)
 		}
@@ -113,7 +105,7 @@ func TestAHeldChangeGivesWayToWhatItsDeviceSetsLater(t *testing.T) {
 		test := func(w *World, phone, laptop *Peer, key string) {
 			Offline(phone, true)
 			Must(phone.ChangeProfile(w.Ctx, changes[0]))
-			Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Payload: new([]byte("p"))}))
+			Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{DisplayName: new("White"), Payload: new([]byte("p"))}))
 			Offline(phone, false)
 			w.ExpectHeld(phone, api.ByProfile)
 			Must(phone.ChangeProfile(w.Ctx, changes[1]))
@@ -131,7 +123,7 @@ func TestARemovalEndsAHeldEdit(t *testing.T) {
 	withProfile(t, func(w *World, phone, laptop *Peer, key string) {
 		Offline(phone, true)
 		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("wades")}))
-		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Username: new("stork")}))
+		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("nests")}))
 		Offline(phone, false)
 		w.ExpectHeld(phone, api.ByProfile)
 		Must(phone.RemoveProfile(w.Ctx, ""))
@@ -146,7 +138,7 @@ func atOnce(w *World, gap time.Duration, devices [2]api.Peer, changes [2]api.Pro
 	for i, device := range devices {
 		edits.Go(func() {
 			time.Sleep(time.Duration(i) * gap)
-			if _, err := device.ChangeProfile(w.Ctx, changes[i]); err != nil && !errors.Is(err, publish.ErrNoUsername) {
+			if _, err := device.ChangeProfile(w.Ctx, changes[i]); err != nil && !errors.Is(err, profile.ErrNoUsername) {
 				w.T.Error(err)
 			}
 		})
@@ -167,7 +159,11 @@ func TestOfTwoChangesAtTheSameMomentBothLastOrOneIsHeld(t *testing.T) {
 				atOnce(w, time.Duration(try/3*30)*time.Millisecond, [2]api.Peer{phone, laptop}, changes)
 				for _, device := range []*Peer{phone, laptop} {
 					for _, held := range Must(device.Pending(w.Ctx)) {
-						Must(device.Confirm(w.Ctx, held.ID))
+						if _, err := device.Confirm(w.Ctx, held.ID); want == "" && errors.Is(err, api.ErrConflict) {
+							Must(device.Cancel(w.Ctx, held.ID)) // the bio has no profile to be in
+						} else if err != nil {
+							w.T.Fatal(err)
+						}
 					}
 				}
 				w.ExpectProfile(key, want)
@@ -210,7 +206,7 @@ func TestAnEditIsHeldIfALaterOneMayHaveItsFieldFromAnEarlierOne(t *testing.T) {
 	})
 }
 
-func TestAnEditThatIsCutOffOnItsWayIsHeldIfAnotherDeviceOvertakesIt(t *testing.T) {
+func TestAnEditThatIsCutOffOnItsWayMergesOrIsHeld(t *testing.T) {
 	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
 		var cutOff atomic.Pointer[Peer]
 		w.InterceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
@@ -233,21 +229,24 @@ func TestAnEditThatIsCutOffOnItsWayIsHeldIfAnotherDeviceOvertakesIt(t *testing.T
 				w.RestartOffline(phone, 0)
 			}
 			Offline(phone, false)
-			Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID))
+			w.Drain(phone)
 			w.ExpectProfile(key, "heron/Grey/wades/")
 		}
 
-		// The laptop may yet unite what has gone out, so a cancel promises nothing.
+		// Of an edit that has gone out, only the field that has lost is held.
 		cutOff.Store(phone)
-		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{DisplayName: new("White")}))
+		key := Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{DisplayName: new("White"), Bio: new("wades on")})).Key
 		time.Sleep(time.Minute)
 		cutOff.Store(nil)
 		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("nests")}))
 		Offline(phone, false)
-		if _, err := phone.Cancel(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID); !errors.Is(err, api.ErrConflict) {
-			w.T.Errorf("the cancel ends with %v", err)
+		held := w.ExpectHeld(phone, api.ByProfile)[0]
+		if !slices.Equal(held.Sets, []string{"bio"}) {
+			w.T.Errorf("it sets %q", held.Sets)
 		}
+		Must(phone.Cancel(w.Ctx, held.ID))
 		w.ExpectHeld(phone)
+		w.ExpectProfile(key, "heron/White/nests/")
 	})
 }
 
@@ -266,7 +265,7 @@ func TestAHeldEditCanBeCancelled(t *testing.T) {
 	withProfile(t, func(w *World, phone, laptop *Peer, key string) {
 		Offline(phone, true)
 		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("wades")}))
-		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Username: new("stork")}))
+		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Username: new("stork"), Bio: new("")}))
 		Offline(phone, false)
 		held := w.ExpectHeld(phone, api.ByProfile)[0]
 		if _, err := phone.Cancel(w.Ctx, held.ID); err != nil || !held.Cancellable {
@@ -433,7 +432,7 @@ func TestAConfirmedEditLeavesAFieldThatItsDeviceHasSinceCleared(t *testing.T) {
 			withProfile(t, func(w *World, phone, laptop *Peer, key string) {
 				Offline(phone, true)
 				Must(phone.ChangeProfile(w.Ctx, change))
-				Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Username: new("stork")}))
+				Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Username: new("stork"), DisplayName: new("White")}))
 				time.Sleep(Due)
 				Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("")}))
 				Offline(phone, false)

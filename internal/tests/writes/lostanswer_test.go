@@ -1,6 +1,8 @@
 package writes_test
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,12 +12,13 @@ import (
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/net/transport"
+	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// displaceUnheard has a laptop save a payload while a phone's bio is on its way. The phone crashes before it hears
-// which version its own has displaced, and is away during meanwhile.
-func displaceUnheard(w *World, meanwhile func()) api.Profile {
+// crossUnheard has a laptop save a payload while a phone's bio is on its way. The phone crashes before it hears
+// which version its own has met, and is away during meanwhile.
+func crossUnheard(w *World, meanwhile func()) api.Profile {
 	var cutOff atomic.Pointer[Peer]
 	saved := make(chan struct{})
 	w.InterceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
@@ -39,9 +42,10 @@ func displaceUnheard(w *World, meanwhile func()) api.Profile {
 	state := Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Payload: new([]byte("grey"))})).State
 	close(saved)
 	time.Sleep(Due)
-	if shown := Must(laptop.Profile(w.Ctx, key)).Results[0]; state != api.Saved || len(shown.Payload) > 0 {
-		w.T.Fatalf("the laptop's edit is %s, and has not been displaced", state)
+	if shown := Must(laptop.Profile(w.Ctx, key)).Results[0]; state != api.Saved || len(shown.Merged) == 0 {
+		w.T.Fatalf("the laptop's edit is %s, and the phone's has not crossed it", state)
 	}
+	w.ExpectProfile(key, "heron//wades/grey")
 	cutOff.Store(nil)
 	w.RestartOffline(phone, 0)
 	meanwhile()
@@ -50,10 +54,21 @@ func displaceUnheard(w *World, meanwhile func()) api.Profile {
 	return Must(laptop.Profile(w.Ctx, key)).Results[0]
 }
 
-func TestAnEditTakesInWhatItDisplacedThoughItsDeviceMissedTheAnswer(t *testing.T) {
-	InWorld(t, 6, 100, func(t *testing.T, w *World) {
-		if shown := displaceUnheard(w, func() {}); shown.Bio != "wades" || string(shown.Payload) != "grey" {
-			t.Errorf("the bio is %q and the payload %q", shown.Bio, shown.Payload)
-		}
-	})
+func TestCrossingEditsBothLastThoughADeviceMissedTheAnswer(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("replicas restart=", restarts), func(t *testing.T) {
+			InWorld(t, 6, 100, func(t *testing.T, w *World) {
+				members := slices.Clone(w.Peers)
+				shown := crossUnheard(w, func() {
+					if restarts {
+						w.Tune = func(*node.Config) {}
+						w.RestartWith(members, Due, nil)
+					}
+				})
+				if shown.Bio != "wades" || string(shown.Payload) != "grey" || len(shown.Merged) > 0 {
+					t.Errorf("the bio is %q and the payload %q, in %d more versions", shown.Bio, shown.Payload, len(shown.Merged))
+				}
+			})
+		})
+	}
 }

@@ -73,14 +73,14 @@ func TestASentEditKeepsAnEarlierSavedOneThroughARestart(t *testing.T) {
 	})
 }
 
-func TestASentEditIsHeldThoughItsDeviceHasSetOtherFieldsSince(t *testing.T) {
+func TestASentEditLastsThoughBothDevicesHaveSetOtherFieldsSince(t *testing.T) {
 	withSentEdit(t, false, func(w *World, phone, laptop *Peer, key string, send func()) {
 		send()
 		time.Sleep(10 * time.Second)
 		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{DisplayName: new("Grey")}))
 		Offline(phone, false)
 		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Username: new("stork")}))
-		Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID))
+		w.Drain(phone)
 		w.ExpectProfile(key, "stork/Grey/wades/")
 	})
 }
