@@ -1,6 +1,6 @@
 # Less trust in a gateway, and less that it keeps
 
-Three faults were open, each with a test that showed it.
+Four faults were open, each with a test that showed it.
 
 ## A false `saved`
 
@@ -38,4 +38,14 @@ A post that was backdated that far has a `time`, with which its repeat makes the
 | Forgetting the oldest, whatever their age | A flood could push out an id within its client's retries. |
 | Deriving the post from the id | The date is part of a post, and a repeat comes at another. |
 
-**Tests.** "with a second gateway…" in `js/murmur.test.mjs`, `TestALapsedPermitTakesNoSlotFromAnAuthorWhoIsWriting`, `TestAGatewayWithNoRoomForARequestIDForgetsThoseOfAMonthAgo`.
+## Profiles that it has seen
+
+A peer keeps every profile that it shows, so as never to show an older one. Callers choose what a gateway sees, so that filled its disk, and it then withheld new profiles and refused writes for good.
+Forgetting them [had been built and removed](../bugs/disks/gateway-disk-fills-for-good.md), because a profile could then go back.
+
+**Decision.** Each minute a gateway checks whether the profiles of keys that do not write there take over 32 MiB, and if so erases them. No bounded store can remember any number of keys,
+and the promise is to the app: that cannot rely on a gateway's memory anyway, so the module has always kept its own.
+
+**Cost.** A caller without such a memory can get an older version after an erasure: within 10 s of the newer one's saving, or in a flagged answer.
+
+**Tests.** `TestTheProfilesThatAGatewayHasSeenDoNotFillItForGood`, "with a second gateway…" in `js/murmur.test.mjs`, `TestALapsedPermitTakesNoSlotFromAnAuthorWhoIsWriting`, `TestAGatewayWithNoRoomForARequestIDForgetsThoseOfAMonthAgo`.

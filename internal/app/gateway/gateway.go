@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -36,6 +37,8 @@ type Peer interface {
 	HasRequest(post *posting.Record, requestID string) bool
 	// ForgetRequestIDs erases those whose posts are dated before a time, and counts the rest.
 	ForgetRequestIDs(before time.Time) (kept int)
+	// LimitProfiles forgets those of keys that do not write here, if they take more than so many bytes.
+	LimitProfiles(maxBytes int64)
 	// MakeRoom frees disk, and loses no pending write.
 	MakeRoom() error
 }
@@ -52,6 +55,7 @@ type Server struct {
 	http        *http.Server
 	stopStreams context.CancelFunc
 	served      chan error
+	chores      sync.WaitGroup
 }
 
 // Listen returns a listener for Serve, on which a dead stream soon gives up its caller's place.
@@ -72,6 +76,7 @@ func Serve(listener net.Listener, peer Peer, sites Sites, log *slog.Logger) *Ser
 		ErrorLog:       slog.NewLogLogger(log.Handler(), slog.LevelDebug), // strangers cause these
 	}}
 	s.http.ConnState = newConnections(sites.Proxies).note
+	s.chores.Go(func() { limitProfiles(streams, peer, maxProfileBytes) })
 	go func() { s.served <- s.http.Serve(listener) }()
 	return s
 }
@@ -79,6 +84,7 @@ func Serve(listener net.Listener, peer Peer, sites Sites, log *slog.Logger) *Ser
 // Close ends live searches, gives other requests a moment to finish, and stops.
 func (s *Server) Close() error {
 	s.stopStreams()
+	defer s.chores.Wait()
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
 	if s.http.Shutdown(ctx) != nil {

@@ -32,7 +32,6 @@ func (s submitters) add(key posting.Key, change int) {
 
 // ForgetRequestIDs is for a gateway. It erases those whose posts are dated before a time, and counts the rest.
 func (a *Account) ForgetRequestIDs(before time.Time) (kept int) {
-	const perCommit = 1000 // which the store's reserve has room for
 	old := store.Peek(a.store, func(tx store.Reader) (keys [][]byte) {
 		for key, made := range store.Under(tx, store.Meta, []byte(metakey.RequestPrefix)) {
 			if kept++; len(made) >= len(posting.ID{}) && posting.ID(made).Time().Before(before) {
@@ -41,17 +40,23 @@ func (a *Account) ForgetRequestIDs(before time.Time) (kept int) {
 		}
 		return keys
 	})
-	for keys := range slices.Chunk(old, perCommit) {
-		if store.UpdateFromReserve(a.store, func(w store.Writer) error { return deleteAll(w, store.Meta, keys) }) == nil {
-			kept -= len(keys)
+	return kept - a.erase(store.Meta, old)
+}
+
+// erase deletes any number of keys, in commits that a full store's reserve has room for, and counts those that went.
+func (a *Account) erase(table store.Table, all [][]byte) (erased int) {
+	const perCommit = 1000
+	for keys := range slices.Chunk(all, perCommit) {
+		if store.UpdateFromReserve(a.store, func(w store.Writer) error { return deleteAll(w, table, keys) }) == nil {
+			erased += len(keys)
 		}
 	}
-	return kept
+	return erased
 }
 
 // MakeRoom is for a gateway, whose store strangers fill. It erases the older half of the receipts, and each key that
 // then has nothing here, which is thus as new as on another gateway.
-// Pending writes, request ids and the profiles seen stay, since right answers rest on them.
+// Pending writes stay. Request ids and the profiles seen have limits of their own.
 func (a *Account) MakeRoom() error {
 	_, err := unlessStalled(a, func() (any, error) {
 		submitting := <-a.submitters

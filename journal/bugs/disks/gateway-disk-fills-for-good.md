@@ -20,4 +20,4 @@ They are kept to a million, computed to be about half of the disk, so they stop 
 **Also left.** A held post that has partly been sent keeps its place until its key deletes it.
 
 **Tests.** `TestAFullGatewayMakesRoom`, `TestStrangersKeysAndEditsDoNotFillAGatewayForGood`, `TestAGatewayThatMakesRoomLosesNoPendingWriteAndDoublesNoPost`, `TestHeldPostsGiveUpTheirPlacesInAFullOutbox`.
-Expected to fail: `TestKnownBugTheProfilesThatAGatewayHasSeenFillItForGood`. Request ids [now end](../../decisions/what-a-gateway-keeps.md#request-ids).
+Request ids and seen profiles [now have ends](../../decisions/what-a-gateway-keeps.md).

@@ -1,20 +1,18 @@
 package gateway
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/disk/store"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
 )
 
-// To forget one would let a stale replica show its older version.
-func TestKnownBugTheProfilesThatAGatewayHasSeenFillItForGood(t *testing.T) {
+func TestTheProfilesThatAGatewayHasSeenDoNotFillItForGood(t *testing.T) {
 	world.InWorld(t, 5, 100, func(t *testing.T, w *world.World) {
 		elsewhere := newThrifty(w.Phone().Node, newCallers(nil))
 		w.Tune = func(cfg *node.Config) {
@@ -34,12 +32,13 @@ func TestKnownBugTheProfilesThatAGatewayHasSeenFillItForGood(t *testing.T) {
 				t.Fatalf("profile %d is withheld, though there is room", i)
 			}
 		}
-		world.Must(0, peer.MakeRoom())
-		knownbug.Always(t, func() error {
-			if !shows(8) {
-				return errors.New("after making room it still withholds a new profile")
-			}
-			return nil
-		})
+		if peer.LimitProfiles(maxProfileBytes); shows(8) {
+			t.Fatal("it has forgotten profiles that were within their limit")
+		}
+		ctx, stop := context.WithTimeout(w.Ctx, limitProfileEvery+time.Second)
+		defer stop()
+		if limitProfiles(ctx, peer.Node, 1); !shows(8) {
+			t.Error("after making room it still withholds a new profile")
+		}
 	})
 }

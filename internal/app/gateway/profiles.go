@@ -1,0 +1,21 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/async"
+)
+
+const (
+	// maxProfileBytes is an eighth of the disk, of which they take up to twice as much.
+	maxProfileBytes   = 32 << 20
+	limitProfileEvery = time.Minute
+)
+
+// limitProfiles keeps the profiles that callers' searches bring from filling the disk, until ctx ends.
+func limitProfiles(ctx context.Context, peer Peer, maxBytes int64) {
+	for async.Sleep(ctx, limitProfileEvery) {
+		peer.LimitProfiles(maxBytes)
+	}
+}
