@@ -44,7 +44,11 @@ func (p Proxies) callerOf(r *http.Request) caller {
 	addr := hostOf(r.RemoteAddr)
 	forwarded := strings.Join(r.Header.Values(forwardedFor), ",")
 	last := strings.TrimSpace(forwarded[strings.LastIndex(forwarded, ",")+1:])
-	if behind, err := netip.ParseAddr(last); err == nil && p.has(addr) {
+	behind, err := netip.ParseAddr(last)
+	if err != nil {
+		behind = hostOf(last) // some proxies add the port
+	}
+	if behind.IsValid() && p.has(addr) {
 		addr = behind
 	}
 	return callerAt(addr)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"net/netip"
 	"testing"
 )
 
@@ -24,6 +25,17 @@ func TestCallersBehindANamedProxyHaveTheirOwnLimits(t *testing.T) {
 		}
 		if last.closed == named {
 			t.Errorf("%s has its last connection closed: %v", from, last.closed)
+		}
+	}
+}
+
+func TestAProxyMayNameItsCallerWithAPort(t *testing.T) {
+	for forwarded, want := range map[string]string{
+		"192.0.2.1:4711": "192.0.2.1", "10.0.0.1, [2001:db8::1]:4711": "2001:db8::1", "unknown": "127.0.0.1",
+	} {
+		request := &http.Request{RemoteAddr: "127.0.0.1:1", Header: http.Header{forwardedFor: {forwarded}}}
+		if got := Proxies(nil).callerOf(request); got != callerAt(netip.MustParseAddr(want)) {
+			t.Errorf("%q is taken for %v", forwarded, got)
 		}
 	}
 }

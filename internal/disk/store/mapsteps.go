@@ -23,7 +23,7 @@ func mapSizes(fileBytes int64) []int {
 		return []int{math.MaxInt32 / 16}
 	}
 	const room = 32 << 30 // It takes neither memory nor disk.
-	return []int{int(fileBytes + room), largestMapStep}
+	return []int{int(fileBytes + room), largestMapStep, 0} // the last lets bbolt choose
 }
 
 // limitInMapSteps keeps a file on Windows within maxBytes, or at the size that it has if that is more.
