@@ -183,5 +183,8 @@ const (
 	ByPurge   = api.ByPurge
 	ByFlag    = api.ByFlag
 	ByProfile = api.ByProfile
-	ByPosts   = api.ByPosts
+	ByClock   = api.ByClock
+	ByLoss    = api.ByLoss
+	ByVersion = api.ByVersion
+	ByOffline = api.ByOffline
 )

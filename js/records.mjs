@@ -152,8 +152,7 @@ export async function postID({ body, hashed = new Uint8Array(), epoch }) {
   let sum = await hash(hashed);
   if (epoch) {
     sum = await hash(Uint8Array.of(...sum, epoch >> 8, epoch & 255));
-    const view = new DataView(sum.buffer);
-    view.setUint32(8, view.getUint32(0) ^ epoch);
+    sum.set([sum[0], sum[1], sum[2], sum[3] ^ (epoch >> 8), sum[4] ^ (epoch & 255)], 7);
   }
   const author = await hash(hashed.subarray(1, 33));
   return idOf(Uint8Array.of(...body.subarray(0, 8), ...author.subarray(0, 12), ...sum.subarray(0, 12)));

@@ -75,3 +75,31 @@ func TestAnExportTakesPostsToAnotherNetworkWithTheirIDs(t *testing.T) {
 	}
 	there.run(0, "1 result", "search", "reply:"+first)
 }
+
+func TestAnExportUndoesAThiefsDeletesAndPurge(t *testing.T) {
+	t.Parallel()
+	config := localnet.Config{Binary: self, Dir: t.TempDir(), Peers: 3, Rate: "1000/1m"}
+	network, err := localnet.Start(t.Context(), config)
+	check(t, err)
+	t.Cleanup(network.Close)
+	owner, thief := newUser(t, network.Peers[0].Dir), newUser(t, network.Peers[1].Dir)
+	const posts = 3
+	for i := range posts {
+		owner.run(0, "saved", "post", fmt.Sprint("heirloom ", i))
+	}
+	export, file := owner.run(0, "", "export"), filepath.Join(t.TempDir(), "posts.jsonl")
+	check(t, os.WriteFile(file, []byte(export), 0o600))
+	thief.typing(owner.run(0, "", "identity", "export")).run(0, "", "identity", "import", "default")
+	thief.run(0, "deleted", "delete", "--", exportedIDs(t, export)[0])
+	thief.run(0, "deleted", "leave", "--yes")
+
+	owner.run(0, "--restore", "import", file)
+	owner.run(0, "Exported 0 posts", "export")
+	for range 2 {
+		owner.run(0, fmt.Sprint("imported ", posts), "import", "--restore", file)
+		owner.run(0, fmt.Sprint("Exported ", posts), "export")
+	}
+	if found := owner.run(0, "", "search", "heirloom"); strings.Count(found, "heirloom") != posts {
+		t.Errorf("a search finds %s", found)
+	}
+}

@@ -736,14 +736,10 @@ components:
           items: {type: string, enum: [username, display_name, bio, payload]}
         import: {type: string}
         deleted: {$ref: "#/components/schemas/Count"}
-        undecided:
-          type: array
-          description: The posts that a purge would delete if it were confirmed, oldest first.
-          items: {$ref: "#/components/schemas/PostID"}
 
     Hold:
       type: string
-      enum: [copy, purge, flag, posts, profile]
+      enum: [copy, purge, flag, clock, lost, version, offline, profile]
       description: Why the peer leaves a write for the member to confirm or cancel.
 
     Prepared:

@@ -78,13 +78,22 @@ func (s *signing) RemoveProfile(ctx context.Context, as string) (ProfileReceipt,
 // DeletePosts cannot leave the work to the peer, since each delete needs a signature. It returns
 // once the last is signed.
 func (s *signing) DeletePosts(ctx context.Context, purge Purge) (PurgeReceipt, error) {
+	if err := purge.Check(); err != nil {
+		return PurgeReceipt{}, err
+	}
+	// What is there at the start is older than the purge, even if its date is a little ahead. Once the purge is saved
+	// the holders hide the rest, and only a delete of each post tells when it has left its terms.
+	states := map[string]State{}
+	first, err := s.postsUntil(ctx, purge.Until, states)
+	if err != nil {
+		return PurgeReceipt{}, err
+	}
 	begun, err := s.write(ctx, Write{Purge: &purge})
 	if err != nil {
 		return PurgeReceipt{}, err
 	}
-	settled, states := time.After(PurgeSettles), map[string]State{}
-	// What is there at the start is older than the purge, even if its date is a little ahead.
-	if err = s.deleteListed(ctx, purge.Until, states); err == nil {
+	settled := time.After(PurgeSettles)
+	if err = s.deleteEach(ctx, first, states); err == nil {
 		select {
 		case <-settled:
 			err = s.deleteListed(ctx, begun.Until, states)
@@ -115,6 +124,10 @@ func (s *signing) deleteListed(ctx context.Context, until time.Time, states map[
 			states[id] = Saved // it has left the outbox
 		}
 	}
+	return s.deleteEach(ctx, ids, states)
+}
+
+func (s *signing) deleteEach(ctx context.Context, ids []string, states map[string]State) error {
 	for _, id := range ids {
 		if states[id] == Saved {
 			continue

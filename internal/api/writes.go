@@ -41,8 +41,7 @@ const (
 	ForNetwork Wait = "network" // too few replicas have answered
 	ForRate    Wait = "rate"    // the identity's allowance is used up until the next period
 	ForPost    Wait = "post"    // a delete's post has yet to reach the network from another device
-	// ForConfirmation is a write that only its member can decide on, by Confirm or Cancel. Its Held says why,
-	// unless it is a post that names a held one whose id may yet change.
+	// ForConfirmation is a write that only its member can decide on, by Confirm or Cancel. Its Held says why.
 	ForConfirmation Wait = "confirmation"
 	// ForLeaving is a purge that has ended, and keeps its identity from writing until that is removed.
 	ForLeaving Wait = "leaving"
@@ -60,8 +59,14 @@ const (
 	ByPurge Hold = "purge"
 	// ByFlag is a post whose author's shard is flagged, and may hide such a purge. It goes on when the flag ends.
 	ByFlag Hold = "flag"
-	// ByPosts is a purge that has left some posts of other devices, which may be newer than it.
-	ByPosts Hold = "posts"
+	// ByClock is a post that a fast clock has dated ahead. It goes on when its date comes.
+	ByClock Hold = "clock"
+	// ByLoss is a saved post that every shard has lost, so that its delete may have been lost too.
+	ByLoss Hold = "lost"
+	// ByVersion is the delete of an imported post that may be a later version of one that the member has deleted.
+	ByVersion Hold = "version"
+	// ByOffline is a purge that did not reach the network during its request. If confirmed, it begins then.
+	ByOffline Hold = "offline"
 	// ByProfile is a change of a profile whose field another device has set meanwhile, or that meets a removal.
 	ByProfile Hold = "profile"
 )
@@ -96,6 +101,4 @@ type PendingWrite struct {
 	// Import and Deleted are those of a purge, and Time is its until.
 	Import  string `json:"import,omitempty"`
 	Deleted int    `json:"deleted,omitempty"`
-	// Undecided are the ids of the posts that a purge would delete if it were confirmed, oldest first.
-	Undecided []string `json:"undecided,omitempty"`
 }

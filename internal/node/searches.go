@@ -41,7 +41,6 @@ func (n *Node) me(request api.Request) search.Me {
 	return search.Me{
 		Key:   func() (posting.Key, error) { return n.Viewer(request.As) },
 		Hides: n.Hides(request),
-		Alias: n.publisher.CurrentLabel,
 	}
 }
 

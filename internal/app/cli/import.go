@@ -22,6 +22,7 @@ type importFlags struct {
 	noCircle, noLocalOnly bool
 	wasPublic, newest     bool
 	despiteDeletes        bool
+	restore               bool
 	facebookPublic        bool
 	ignore, authors       []string
 }
@@ -58,6 +59,8 @@ same command again goes on from there, and never makes a post twice.`,
 	flags.BoolVar(&f.newest, "newest", false, "no earlier import had a later edit: an edited post replaces the one other post of its time, though that names no source")
 	flags.BoolVar(&f.despiteDeletes, "despite-deletes", false,
 		"no post here is a version of one that you deleted, though it has its time")
+	flags.BoolVar(&f.restore, "restore", false,
+		"publish the file's deleted posts again, with new ids, as after a thief has deleted them")
 	flags.StringArrayVar(&f.ignore, "ignore-field", nil, "this `field` says nothing about who could read a post; may be repeated")
 	flags.StringArrayVar(&f.authors, "author", nil, "import only the posts of this `name`, as the file writes it; may be repeated")
 	cmd.MarkFlagsMutuallyExclusive("circle", "no-circle")

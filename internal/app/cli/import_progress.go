@@ -106,6 +106,9 @@ func (s importState) remark(notes io.Writer, heldBack []string) {
 	if len(heldBack) > 0 {
 		fmt.Fprintln(notes, "If some are not what you deleted, import a file of those alone, with --despite-deletes.")
 	}
+	if s.deleted > 0 {
+		fmt.Fprintln(notes, "To publish deleted posts again, with new ids, add --restore.")
+	}
 	s.listLeftOut(notes, alreadyThere, "The network has these very posts.")
 	s.listLeftOut(notes, otherVersion, "The network has a later edit, or the same one as another export gave it.")
 	s.listLeftOut(notes, maybeThere, "You have another post of that second, which may be another version. "+

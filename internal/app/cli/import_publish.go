@@ -146,7 +146,9 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 	for planned := false; ; {
 		if !planned {
 			p, err = im.planFor(ctx, found, post)
-			planned = err == nil
+			if planned = err == nil; found.restores {
+				p.draft.UnlessDeleted, p.draft.UnlessDeletedAs, p.draft.DespiteDeletesOf = false, nil, nil
+			}
 		}
 		if planned && !p.draft.Time.IsZero() {
 			receipt, err = im.offer(ctx, turns, p, receipt.State == api.Pending)
@@ -169,6 +171,10 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 		case receipt.State == api.Saved:
 			im.update(func(s *importState) { s.saved++ })
 			return nil
+		case receipt.State == api.Deleted && found.restores && len(p.older) == 0:
+			// A deleted id never comes back. The next free microsecond is the same on every run and device.
+			p.draft.Time = p.draft.Time.Add(time.Microsecond)
+			continue
 		case receipt.State == api.Deleted:
 			im.update(func(s *importState) {
 				if s.deleted++; p.draft.UnlessDeleted {

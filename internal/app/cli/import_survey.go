@@ -37,6 +37,8 @@ type survey struct {
 	hasSeconds, isNewest bool
 	// despiteDeletes is their word that no row is another version of a deleted post.
 	despiteDeletes bool
+	// restores is their word that the rows are wanted even if those very posts were deleted.
+	restores bool
 
 	doubts  doubts
 	authors authors
@@ -53,7 +55,7 @@ func (f importFlags) survey(ctx context.Context, path string, notes io.Writer) (
 		return nil, err
 	}
 	s := &survey{
-		path: path, options: options, isNewest: f.newest, despiteDeletes: f.despiteDeletes,
+		path: path, options: options, isNewest: f.newest, despiteDeletes: f.despiteDeletes, restores: f.restore,
 		leftOut: map[archive.Reason]int{}, problems: map[archive.Reason][]string{}, signers: map[string]bool{},
 	}
 	options.Warn = s.warn

@@ -46,9 +46,9 @@ func isOver(err error) bool {
 	return failedWrite(err) == "refused" || errors.Is(err, api.ErrConflict)
 }
 
-// purge follows a delete of many posts to its end, or until it has a question.
+// purge follows a delete of many posts to its end, or until it is held.
 func (s *session) purge(ctx context.Context, author api.Peer, request api.Purge) (receipt api.PurgeReceipt, err error) {
-	for receipt.State != api.Saved && receipt.Question == "" {
+	for receipt.State != api.Saved {
 		deleted := receipt.Deleted
 		if receipt, err = author.DeletePosts(ctx, request); err != nil {
 			// The peer may have taken the order, though no reply says so.
@@ -56,6 +56,10 @@ func (s *session) purge(ctx context.Context, author api.Peer, request api.Purge)
 				err = fmt.Errorf("%w\n%s", err, purgeGoesOn)
 			}
 			return receipt, err
+		}
+		if receipt.Question != "" {
+			return receipt, api.Errorf(api.ErrUnavailable, "the peer is offline, so the posts are still public. "+
+				"Run this again once it is online, or give it up with 'murmur cancel %s'", receipt.Question)
 		}
 		// A restart of the peer begins the count anew.
 		if request.Until, receipt.Deleted = receipt.Until, max(receipt.Deleted, deleted); receipt.State == api.Pending {
@@ -70,7 +74,8 @@ func (s *session) deleteMany(ctx context.Context, author api.Peer, request api.P
 	if !request.All {
 		which = fmt.Sprintf("the posts of the import %q", request.Import)
 	}
-	if err := s.confirm(ctx, yes, "This deletes "+which+" for good. Importing them again does not bring them back."); err != nil {
+	warning := "This deletes " + which + " for good. Only an export can bring them back, with new ids."
+	if err := s.confirm(ctx, yes, warning); err != nil {
 		return err
 	}
 	receipt, err := s.purge(ctx, author, request)
@@ -79,10 +84,6 @@ func (s *session) deleteMany(ctx context.Context, author api.Peer, request api.P
 	}
 	return s.show(receipt, func() {
 		fmt.Fprintln(s.out, "deleted", count(receipt.Deleted, "post"))
-		if receipt.Question != "" {
-			fmt.Fprintln(s.notes, "Still public: some posts of other devices, which may be newer than this request.",
-				"See them with 'murmur pending', and then confirm or cancel it.")
-		}
 		if receipt.Spared > 0 {
 			fmt.Fprintf(s.notes, "Still public: %s that another import has too. See 'murmur imports'.\n", count(receipt.Spared, "post"))
 		}

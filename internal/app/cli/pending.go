@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,7 +22,7 @@ func pendingCommand() *cobra.Command {
 		}
 		return s.show(map[string]any{"pending": writes}, func() {
 			for _, write := range writes {
-				s.printPending(ctx, write)
+				s.printPending(write)
 			}
 			if len(writes) == 0 {
 				fmt.Fprintln(s.notes, "Nothing is pending.")
@@ -35,7 +33,7 @@ func pendingCommand() *cobra.Command {
 	})
 }
 
-func (s *session) printPending(ctx context.Context, write api.PendingWrite) {
+func (s *session) printPending(write api.PendingWrite) {
 	head := fmt.Sprintf("%s %s  as %s, since %s, waiting for the %s",
 		write.Kind, write.ID, cmp.Or(write.As, byline(write.Key, "")), write.Since.Local().Format(time.DateTime), write.Waiting)
 	if !write.Cancellable {
@@ -55,7 +53,6 @@ func (s *session) printPending(ctx context.Context, write api.PendingWrite) {
 	printLabels(s.out, write.Labels)
 	if write.Held != "" {
 		printIndented(s.out, holdNote(write.Held, write.ID))
-		s.printUndecided(ctx, write.Undecided)
 	}
 	fmt.Fprintln(s.out)
 }
@@ -71,32 +68,14 @@ var holdNotes = map[api.Hold]string{
 		"To publish it now, run 'murmur confirm ID'.",
 	api.ByProfile: "Held: another device has changed the same field, or removed the profile.\n" +
 		"To make this change on top of that, run 'murmur confirm ID'. To drop it, cancel it.",
-	api.ByPosts: "Held: the posts below are from other devices, and may be newer than this. They are still public.\n" +
-		"To delete them, run 'murmur confirm ID'. To keep them, run 'murmur cancel ID'.",
-}
-
-// undecidedShown bounds the posts whose texts are fetched.
-const undecidedShown = 20
-
-func (s *session) printUndecided(ctx context.Context, ids []string) {
-	if older := len(ids) - undecidedShown; older > 0 {
-		printIndented(s.out, fmt.Sprintf("%s, which --json lists, and:", count(older, "older post")))
-		ids = ids[older:]
-	}
-	lines := slices.Clone(ids)
-	var fetches sync.WaitGroup
-	for i, id := range ids {
-		fetches.Go(func() {
-			if answer, _ := s.peer.Post(ctx, id); len(answer.Results) > 0 { // or else the id must do
-				post := answer.Results[0]
-				lines[i] = fmt.Sprintf("%s  %s\n%s", id, post.Time.Local().Format(time.DateTime), post.Text)
-			}
-		})
-	}
-	fetches.Wait()
-	for _, line := range lines {
-		printIndented(s.out, "- "+strings.ReplaceAll(line, "\n", "\n  "))
-	}
+	api.ByOffline: "Held: this did not reach the network, and has deleted nothing.\n" +
+		"To delete the posts now, also any that were made since, run 'murmur confirm ID'. To keep them, cancel it.",
+	api.ByClock: "Held: this device's clock was fast, and has dated the post ahead. It goes out on that date.\n" +
+		"To publish it now, with a new id, run 'murmur confirm ID'. To drop it, cancel it.",
+	api.ByLoss: "Held: this post was saved, and the network has lost it, perhaps along with a delete of it.\n" +
+		"To publish it again, run 'murmur confirm ID'. To delete it, cancel it.",
+	api.ByVersion: "Held: this post may be a later edit of one that you deleted, and is still public.\n" +
+		"To delete it too, run 'murmur confirm ID'. To keep it, run 'murmur cancel ID'.",
 }
 
 func confirmCommand() *cobra.Command {

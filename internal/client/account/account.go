@@ -74,7 +74,7 @@ func (a *Account) Resume(reader *search.Reader, writing publish.Config) (*publis
 	if err := a.loadPurges(); err != nil {
 		return nil, err
 	}
-	writing.Signer, writing.Authors, writing.Shared = a.claimant, a.authors, a.mayBeElsewhere
+	writing.Signer, writing.Authors, writing.PostsAt = a.claimant, a.authors, reader.PostsAt
 	writing.Barred, writing.FindProfile, writing.Find = a.purges.barred, reader.FindProfile, reader.Find
 	writing.Withdrawn = a.isWithdrawn
 	a.publisher = publish.Start(writing)

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/network"
 	"github.com/murmur-search/murmur/internal/client/profile"
 	"github.com/murmur-search/murmur/internal/client/publish"
@@ -36,12 +38,6 @@ func (a *Account) authors() (keys []posting.Key) {
 		return nil
 	})
 	return keys
-}
-
-// mayBeElsewhere reports whether other devices may write as an author too.
-func (a *Account) mayBeElsewhere(author posting.Key) bool {
-	_, here := a.keyring.byKey(author)
-	return !here || a.keyring.isShared(author)
 }
 
 // Prepare returns the bytes that an app must sign to make a write with its own key. It changes nothing.
@@ -95,7 +91,12 @@ func (a *Account) compose(ctx context.Context, author posting.Signer, write api.
 	case post && (write.Post.Import != "" || len(write.Post.Replaces) > 0 || heedsDeletes(*write.Post)):
 		return nil, api.Errorf(api.ErrInvalid, "only the posts of a local identity can belong to an import")
 	case post && !remove && !profile && unnamed(write.Post.As):
-		return a.publisher.Compose(author, *write.Post)
+		if !write.Post.Time.IsZero() { // the peer cannot sign the post anew if it meets a purge
+			within, cancel := context.WithTimeout(ctx, purgePatience/2)
+			defer cancel()
+			a.hearPurges(within, author.Key())
+		}
+		return a.composePost(ctx, author, *write.Post)
 	case remove && !post && !profile:
 		id, err := parseID(write.Delete)
 		if err != nil {
@@ -146,23 +147,26 @@ var errPurgeUnheard = api.Errorf(api.ErrUnavailable,
 	"too few replicas answer to begin deleting the key's posts; try again")
 
 func (a *Account) composeCutoff(ctx context.Context, app posting.Signer, request api.Purge) (*posting.Record, error) {
-	seen := a.surveyFor(ctx, app.Key(), purgePatience/2)
-	if seen == nil {
-		return nil, cmp.Or(ctx.Err(), errPurgeUnheard)
+	for pause := time.Duration(0); pause < purgePatience/2 && async.Sleep(ctx, pause); pause = 2*pause + surveyPause {
+		if epoch, whole := a.hearPurges(ctx, app.Key()); whole && a.clock.Confirmed() {
+			order := purgeOrder{Author: app.Key(), Limit: limitOf(request)}
+			order.Until = min(order.Limit, posting.OrderAt(a.publisher.Stamp()))
+			return app.Tombstone(order.recorded(epoch, order.Until).Record)
+		} else if a.reader.Endpoint.Unanswered() > purgePatience {
+			break
+		}
 	}
-	return app.Tombstone(purgeOrder{Author: app.Key(), Spares: limitOf(request)}.reached(*seen).Cutoff)
+	return nil, cmp.Or(ctx.Err(), errPurgeUnheard)
 }
 
-// submitCutoff begins an app's purge. The rest needs the app, so there is no use in keeping it pending.
+// submitCutoff saves an app's purge, which the holders of its shard then carry out. It is never kept pending.
 func (a *Account) submitCutoff(ctx context.Context, cutoff *posting.Record) (api.Outcome, error) {
 	within, cancel := context.WithTimeout(ctx, purgePatience+a.reader.LinkGrace())
 	defer cancel()
 	if a.publisher.SaveCutoff(within, cutoff) != nil {
 		return api.Outcome{}, cmp.Or(ctx.Err(), errPurgeUnheard)
 	}
-	// A number is at least the time of its survey, so a repeat gives the same until.
-	until := cmp.Or(cutoff.ID.Order(), min(cutoff.ID.Number(), posting.OrderAt(a.publisher.Stamp())))
-	return api.Outcome{State: api.Saved, Until: posting.FirstAt(until).Time()}, nil
+	return api.Outcome{State: api.Saved, Until: posting.FirstAt(cutoff.ID.Until()).Time()}, nil
 }
 
 // Verify returns the record of a signed write.

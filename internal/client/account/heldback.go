@@ -26,6 +26,25 @@ func heedsDeletes(d api.Draft) bool {
 	return d.UnlessDeleted || d.UnlessDeletes != 0 || len(d.UnlessDeletedAs)+len(d.DespiteDeletesOf) > 0
 }
 
+// composePost makes the record of a draft. A purge of its date gives it another epoch, and so another ID. But one that
+// had been published before must stay deleted, so that keeps its ID.
+func (a *Account) composePost(ctx context.Context, author posting.Signer, d api.Draft) (*posting.Record, error) {
+	post, err := a.publisher.Compose(author, d)
+	if err != nil || post.ID.Epoch() == 0 || d.Time.IsZero() || a.hasMade(post.ID) || a.purges.mayYetTake(post) {
+		return post, err
+	}
+	for id, err := range a.reader.DeletedAt(ctx, post.Author, post.ID.Time(), time.Microsecond) {
+		if err != nil {
+			return nil, err
+		}
+		deleted, err := author.Like(post).InEpoch(id.Epoch()).Post(d.Time, d.Text)
+		if err == nil && deleted.ID == id {
+			return deleted, nil
+		}
+	}
+	return post, nil
+}
+
 // isHeldBack is wasDeleted for a post that has not been made. One that has is answered for by its own receipt.
 // All that it asks of the network is asked at once, since the request has only one patience.
 func (a *Account) isHeldBack(
@@ -69,9 +88,9 @@ func (a *Account) wasDeleted(
 	}
 	var versions []posting.ID
 	for _, v := range d.UnlessDeletedAs {
-		versions = append(versions, idsOf(author, api.OtherPost{Text: v.Text, Time: v.Time})...)
+		versions = append(versions, a.idsOf(author, api.OtherPost{Text: v.Text, Time: v.Time})...)
 	}
-	others := idsOf(author, d.DespiteDeletesOf...)
+	others := a.idsOf(author, d.DespiteDeletesOf...)
 	unexplained := map[posting.ID]bool{}
 	for id, err := range a.deletesAmong(ctx, post, versions, d) {
 		if err != nil || slices.Contains(versions, id) {
@@ -86,11 +105,14 @@ func (a *Account) wasDeleted(
 	return false, nil
 }
 
-func idsOf(author posting.Signer, versions ...api.OtherPost) (ids []posting.ID) {
+// idsOf returns the IDs that some versions have if they were made before any purge of their dates, or after the last.
+func (a *Account) idsOf(author posting.Signer, versions ...api.OtherPost) (ids []posting.ID) {
 	for _, v := range versions {
-		signer := author.WithPayload(v.Payload).WithLabels(v.Labels)
-		if post, err := signer.Post(v.Time, v.Text); err == nil { // or it was never made
-			ids = append(ids, post.ID)
+		for _, epoch := range slices.Compact([]uint16{0, a.publisher.EpochAt(author.Key(), v.Time)}) {
+			signer := author.WithPayload(v.Payload).WithLabels(v.Labels).InEpoch(epoch)
+			if post, err := signer.Post(v.Time, v.Text); err == nil { // or it was never made
+				ids = append(ids, post.ID)
+			}
 		}
 	}
 	return ids
@@ -109,7 +131,7 @@ func (a *Account) wasImportedAs(author posting.Signer, id posting.ID, versions [
 	})
 	return mark != nil && slices.ContainsFunc(versions, func(v api.OtherPost) bool {
 		marked := api.OtherPost{Text: v.Text, Time: v.Time, Payload: mark}
-		return len(v.Payload) == 0 && slices.Contains(idsOf(author, marked), id)
+		return len(v.Payload) == 0 && slices.Contains(a.idsOf(author, marked), id)
 	})
 }
 

@@ -120,7 +120,6 @@ func (k *keyring) remove(ctx context.Context, name string, erase func(key postin
 	if err == nil {
 		if delete(k.names, name); last {
 			delete(k.signer, key)
-			delete(k.shared, key)
 		}
 	}
 	delete(k.removing, key)

@@ -164,7 +164,7 @@ func (a *Account) noteImport(draft api.Draft, post *posting.Record) error {
 	// A purge that is ordered after this look finds the note.
 	defer a.purges.takeTurn()()
 	takesIt := func(p *purge) bool {
-		return p.Stage == running && (p.Import == name || p.covers(post.ID)) && p.judge(post.ID, true) == take
+		return p.Stage == running && (p.Import == name || p.covers(post.ID)) && p.takes(post.ID, true)
 	}
 	if a.purges.any(post.Author, takesIt) {
 		return errBeingPurged

@@ -59,8 +59,6 @@ type keyring struct {
 	mu     sync.Mutex
 	names  map[string]posting.Key
 	signer map[posting.Key]posting.Signer
-	// shared are the keys whose secrets were imported or shown.
-	shared map[posting.Key]bool
 	// held counts the requests that are using each key, and removing has those that are closed once a removal is decided.
 	held     map[posting.Key]int
 	removing map[posting.Key]chan struct{}
@@ -69,7 +67,7 @@ type keyring struct {
 func loadKeyring(st store.Store, rules network.Rules, rand io.Reader) (*keyring, error) {
 	k := &keyring{
 		store: st, rules: rules, rand: rand, makingDefault: make(chan struct{}, 1),
-		names: map[string]posting.Key{}, signer: map[posting.Key]posting.Signer{}, shared: map[posting.Key]bool{},
+		names: map[string]posting.Key{}, signer: map[posting.Key]posting.Signer{},
 		held: map[posting.Key]int{}, removing: map[posting.Key]chan struct{}{},
 	}
 	return k, st.View(func(tx store.Reader) (err error) {
@@ -78,39 +76,19 @@ func loadKeyring(st store.Store, rules network.Rules, rand io.Reader) (*keyring,
 				err = fmt.Errorf("%w: the identity %q", store.ErrDamaged, name)
 				return false
 			}
-			k.remember(string(name), ed25519.NewKeyFromSeed(value[:ed25519.SeedSize]), value[ed25519.SeedSize] == 1)
+			k.remember(string(name), ed25519.NewKeyFromSeed(value[:ed25519.SeedSize]))
 			return true
 		})
 		return err
 	})
 }
 
-func (k *keyring) remember(name string, secret ed25519.PrivateKey, shared bool) posting.Signer {
+func (k *keyring) remember(name string, secret ed25519.PrivateKey) posting.Signer {
 	signer := posting.Signer{Network: k.rules.ID(), Secret: secret}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.names[name], k.signer[signer.Key()] = signer.Key(), signer
-	k.shared[signer.Key()] = k.shared[signer.Key()] || shared
 	return signer
-}
-
-// share notes that a secret may be on other devices from now on.
-func (k *keyring) share(signer posting.Signer) {
-	for _, identity := range k.list() {
-		if identity.Key != signer.Key().String() {
-			continue
-		}
-		if _, err := k.put(identity.Name, signer.Secret, true); err != nil {
-			// A member must be able to rescue an identity from a full disk.
-			k.remember(identity.Name, signer.Secret, true)
-		}
-	}
-}
-
-func (k *keyring) isShared(key posting.Key) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.shared[key]
 }
 
 func (k *keyring) byKey(key posting.Key) (posting.Signer, bool) {
@@ -148,28 +126,23 @@ func (k *keyring) create(ctx context.Context, name, secret string) (signer posti
 	if err != nil {
 		return signer, err
 	}
-	return k.put(name, key, secret != "")
+	return k.put(name, key)
 }
 
-// put stores an identity as its seed and one byte that says whether it is shared.
-func (k *keyring) put(name string, key ed25519.PrivateKey, shared bool) (posting.Signer, error) {
+// put stores an identity as its seed and one byte, by which earlier releases told whether it was on other devices.
+func (k *keyring) put(name string, key ed25519.PrivateKey) (posting.Signer, error) {
 	var clash error
 	err := k.store.Update(func(w store.Writer) error {
 		if held := w.Get(store.Identities, []byte(name)); held != nil && !bytes.HasPrefix(held, key.Seed()) {
-			key, shared = ed25519.NewKeyFromSeed(held[:ed25519.SeedSize]), false
-			clash = errNameTaken(name)
+			key, clash = ed25519.NewKeyFromSeed(held[:ed25519.SeedSize]), errNameTaken(name)
 			return nil
 		}
-		value := append(key.Seed(), 0)
-		if shared {
-			value[ed25519.SeedSize] = 1
-		}
-		return w.Put(store.Identities, []byte(name), value)
+		return w.Put(store.Identities, []byte(name), append(key.Seed(), 1))
 	})
 	if err != nil {
 		return posting.Signer{}, err
 	}
-	return k.remember(name, key, shared), clash
+	return k.remember(name, key), clash
 }
 
 func (k *keyring) list() []api.Identity {

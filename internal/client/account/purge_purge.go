@@ -31,10 +31,11 @@ var (
 // A purge is a pending order. That does not change: the next stage is another purge.
 type purge struct {
 	purgeOrder
-	place
 	// members are the posts of its import, or nil for all.
 	members map[posting.ID]bool
 	deleted *atomic.Int64
+	// asking is set while it asks the network for the time, which a new request must not interrupt.
+	asking atomic.Bool
 	// replaced ends once the order has left this stage, or the peer stops.
 	replaced context.Context
 	replace  context.CancelFunc
@@ -42,7 +43,7 @@ type purge struct {
 
 // covers reports whether the purge takes a post of this peer.
 func (p *purge) covers(id posting.ID) bool {
-	return p.judge(id, true) == take && (p.Import == "" || p.members[id])
+	return p.takes(id, true) && (p.Import == "" || p.members[id])
 }
 
 func membersOf(tx store.Reader, order purgeOrder) map[posting.ID]bool {
@@ -117,6 +118,8 @@ func (ps *purges) barred(post *posting.Record) error {
 		return errLeaving
 	case ps.any(post.Author, func(p *purge) bool { return p.Stage == running && p.covers(post.ID) }):
 		return errBeingPurged
+	case ps.any(post.Author, func(p *purge) bool { return p.Stage == offline && p.covers(post.ID) }):
+		return errPurgeHeld
 	}
 	return nil
 }
@@ -162,9 +165,8 @@ func (a *Account) loadPurges() error {
 func (a *Account) resumePurges() {
 	done := a.purges.takeTurn()
 	for _, p := range a.purges.list() {
-		a.stopPostsOf(p)
+		a.startPurge(p)
 	}
-	a.startPurges()
 	done()
 	var orders []purgeOrder
 	_ = a.store.View(func(tx store.Reader) (err error) { // loadPurges has just read them
@@ -183,9 +185,9 @@ func (a *Account) newPurge(tx store.Reader, order purgeOrder) *purge {
 	return p
 }
 
-// movePurge takes an order, and any others, to the next stage. It needs the turn.
-func (a *Account) movePurge(order purgeOrder, others ...purgeOrder) error {
-	orders := slices.Concat([]purgeOrder{order}, others, a.purges.narrowedBy(order))
+// movePurge takes an order to the next stage. It needs the turn.
+func (a *Account) movePurge(order purgeOrder) error {
+	orders := append([]purgeOrder{order}, a.purges.narrowedBy(order)...)
 	next := make([]*purge, len(orders))
 	err := store.UpdateFromReserve(a.store, func(w store.Writer) (err error) {
 		for i, order := range orders {
@@ -200,10 +202,9 @@ func (a *Account) movePurge(order purgeOrder, others ...purgeOrder) error {
 	}
 	for i, p := range next {
 		if a.purges.set(orders[i].id(), p); p != nil {
-			a.stopPostsOf(p)
+			a.startPurge(p)
 		}
 	}
-	a.startPurges()
 	a.tellCancel(order)
 	return nil
 }
@@ -234,30 +235,27 @@ func (a *Account) putPurge(w store.Writer, order purgeOrder) (next *purge, err e
 	return next, order.put(w)
 }
 
-func (a *Account) stopPostsOf(p *purge) {
-	if p.Stage == running && p.replaced.Err() == nil {
+// startPurge stops the posts that an order bars, and runs it if it is to run. It needs the turn.
+func (a *Account) startPurge(p *purge) {
+	if p.replaced.Err() != nil {
+		return
+	}
+	if p.Stage == running || p.Stage == offline {
 		a.publisher.Interrupt(p.Author)
 	}
-}
-
-// endPurge takes in that a purge has deleted every post that it is sure of.
-func (a *Account) endPurge(p *purge, undecided []posting.ID) error {
-	defer a.purges.takeTurn()()
-	return a.replaceInTurn(p, p.done(undecided), a.purges.doneWith(p, undecided)...)
+	if p.Stage == running {
+		a.purges.runners.Go(newPurgeRun(a, p).run)
+	}
 }
 
 // replacePurge takes a purge to its next stage, unless something else has happened to it.
 func (a *Account) replacePurge(p *purge, next purgeOrder) error {
 	defer a.purges.takeTurn()()
-	return a.replaceInTurn(p, next)
-}
-
-func (a *Account) replaceInTurn(p *purge, next purgeOrder, others ...purgeOrder) error {
 	if a.purges.get(p.id()) != p {
 		return publish.ErrNotPending
 	}
 	next.Deleted = int(p.deleted.Load())
-	return a.movePurge(next, others...)
+	return a.movePurge(next)
 }
 
 // purgeNow returns an order as it stands. It needs the turn.

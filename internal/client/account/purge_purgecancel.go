@@ -18,16 +18,9 @@ func (a *Account) tellCancel(order purgeOrder) {
 		return
 	}
 	a.purges.runners.Go(func() {
-		notes := []posting.ID{order.cancelNote()}
-		if order.Cutoff.IsCutoff() { // those who restore a saved post know only the cutoff that keeps it out
-			notes = append(notes, order.Cutoff.Cancelled(order.Author))
-			a.publisher.EndCheck(order.Cutoff) // or it could be put back before its note
-		}
-		for _, id := range notes {
-			note, err := signer.Tombstone(id)
-			if err != nil || a.publisher.SaveCutoff(a.purges.ctx, note) != nil {
-				return
-			}
+		note, err := signer.Tombstone(order.cancelNote())
+		if err != nil || a.publisher.SaveCutoff(a.purges.ctx, note) != nil {
+			return
 		}
 		order.Untold = false
 		_ = a.store.Update(func(w store.Writer) error { // or else the next start tells it again

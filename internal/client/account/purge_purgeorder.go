@@ -16,9 +16,9 @@ import (
 
 // This file is pure: an order takes an event and returns the next order.
 
-// purgeStage is where a purge stands. Only a running one deletes. Any that is pending can be cancelled.
+// purgeStage is where a purge stands. Only a running one deletes.
 //
-//	                   ┌──has left posts──▶ asking ──────┐
+//	                   ┌──reaches nobody──▶ offline ─────┐
 //	request ──▶ running┼──may be in a copy─▶ unconfirmed ┴─confirmed─▶ running
 //	                   └──▶ ended
 type purgeStage uint8
@@ -28,7 +28,7 @@ const (
 	running
 	ended
 	cancelled
-	asking
+	offline
 )
 
 // endless lies above every date.
@@ -46,17 +46,19 @@ type purgeOrder struct {
 	// Stamped says that the peer chose Named, so that a request which names it can only be a repeat.
 	Stamped bool `cbor:"6,keyasint,omitzero"`
 
-	// Own lies above this peer's posts from before the order. The peer takes no new one below it meanwhile.
-	Own uint64 `cbor:"14,keyasint,omitzero"`
-	// Of other devices' posts, those below Until are older than the order, and those from Spares on are not its business.
-	Until  uint64 `cbor:"3,keyasint"`
-	Spares uint64 `cbor:"16,keyasint,omitzero"`
-	// Listed are posts that it deletes whatever their dates, or that it asks about. They are sorted.
+	// Limit is the until of the request, or endless.
+	Limit uint64 `cbor:"34,keyasint,omitzero"`
+	// It deletes the posts below Until, and this peer's below Own. The peer takes no new one of those meanwhile.
+	Until uint64 `cbor:"3,keyasint"`
+	Own   uint64 `cbor:"14,keyasint,omitzero"`
+	// Listed are posts that it deletes though they are dated later. They are sorted.
 	Listed []posting.ID `cbor:"17,keyasint,omitzero"`
-	// Answered says that only those are left.
-	Answered bool `cbor:"18,keyasint,omitzero"`
-	// Cutoff is set once the author's shard has been reached.
-	Cutoff posting.ID `cbor:"19,keyasint,omitzero"`
+	// Begun says that the network has told the time of the order, and Until is that.
+	Begun bool `cbor:"32,keyasint,omitzero"`
+	// Record is the ID of its cutoff, once all that showed is deleted. From then on it cannot be cancelled.
+	Record posting.ID `cbor:"33,keyasint,omitzero"`
+	// given is when it was ordered or confirmed, by the lease clock.
+	given time.Duration
 
 	// Settled says that an order for the same posts has ended before, so that none of them is still on its way.
 	Settled bool `cbor:"7,keyasint,omitzero"`
@@ -73,8 +75,11 @@ type purgeOrder struct {
 	Deleted int `cbor:"9,keyasint,omitzero"`
 	Spared  int `cbor:"10,keyasint,omitzero"`
 
-	// Doubt is found only in a store of version 3.
-	Doubt *clock.Moment `cbor:"11,keyasint,omitzero"`
+	// Doubt is found only in a store of version 3, and the others up to version 4.
+	Doubt    *clock.Moment `cbor:"11,keyasint,omitzero"`
+	Spares   uint64        `cbor:"16,keyasint,omitzero"`
+	Answered bool          `cbor:"18,keyasint,omitzero"`
+	Cutoff   posting.ID    `cbor:"19,keyasint,omitzero"`
 }
 
 // ordering is what a peer knows as it takes a request.
@@ -83,18 +88,9 @@ type ordering struct {
 	stamp, past uint64
 	// own lies above all of its posts that the request names.
 	own uint64
+	// elapsed is the lease clock's time.
+	elapsed time.Duration
 }
-
-// survey is a whole answer from the author's shard. Replicas give none to a peer whose time lags.
-type survey struct {
-	now uint64
-	// number is the highest of the cutoffs there, and newest the first page of its posts.
-	number uint64
-	newest []posting.ID
-}
-
-// nextNumber is above all that were found. The time only lifts it above some that the shard may have lost.
-func (s survey) nextNumber() uint64 { return max(s.number+1, s.now) }
 
 func limitOf(request api.Purge) uint64 {
 	if request.Until.IsZero() {
@@ -106,69 +102,58 @@ func limitOf(request api.Purge) uint64 {
 func newOrder(author posting.Key, request api.Purge, at ordering) purgeOrder {
 	limit := limitOf(request)
 	o := purgeOrder{
-		Author: author, Import: request.Import, Leaving: request.Leave, Stage: running,
-		Named: limit, Accepted: int64(at.stamp),
-		Own: min(limit, max(at.own, at.stamp, at.past)), Until: min(limit, at.past), Spares: limit,
+		Author: author, Import: request.Import, Leaving: request.Leave, Named: limit, Limit: limit,
+		Accepted: int64(at.stamp), Begun: request.Import != "",
 	}
 	if limit == endless || limit > at.stamp && at.stamp == at.past {
 		o.Named, o.Stamped = at.stamp, true
 	}
+	return o.givenAt(at)
+}
+
+// givenAt takes in a request for an order that has not begun, or the member's word for one that was given offline.
+func (o purgeOrder) givenAt(at ordering) purgeOrder {
+	o.Stage, o.Restored, o.Unchecked, o.given = running, false, false, at.elapsed
+	o.Own, o.Until = min(o.Limit, max(at.own, at.stamp, at.past)), min(o.Limit, at.past)
 	return o
 }
 
-// reached takes in the first survey after the request was answered. Whatever is dated later than that is newer.
-func (o purgeOrder) reached(s survey) purgeOrder {
-	until := uint64(posting.AnyDate)
-	if o.Spares <= s.now && !o.Leaving {
-		until = o.Spares
+// begun takes in the network's time at the order, and the posts that were listed during its request.
+func (o purgeOrder) begun(at uint64, listed []posting.ID) purgeOrder {
+	o.Begun, o.Until = true, min(o.Limit, at)
+	o.Listed = slices.SortedFunc(slices.Values(listed), posting.ID.Compare)
+	decidedByDate := func(id posting.ID) bool { return id.Order() < o.Until || id.Order() >= o.Limit }
+	o.Listed = slices.DeleteFunc(o.Listed, decidedByDate)
+	return o
+}
+
+// recorded takes in the highest epoch of the author's purges so far, and the time.
+func (o purgeOrder) recorded(epoch uint16, now uint64) purgeOrder {
+	until := o.Until
+	if o.sparesNone() {
+		until = max(until, now)
 	}
-	o.Cutoff = posting.CutoffID(o.Author, until, s.nextNumber())
-	above := s.now
-	for _, id := range s.newest {
-		above = max(above, id.Order()+1)
-	}
-	o.Spares = min(o.Spares, max(above, o.Until))
+	o.Record = posting.PurgeID(o.Author, min(epoch+1, posting.MaxEpoch), until, o.Until == o.Limit)
 	return o
 }
 
-// reachedAtOnce takes in a survey that was made during the request. All that it lists is older than the order.
-func (o purgeOrder) reachedAtOnce(s survey) purgeOrder {
-	o.Listed = slices.DeleteFunc(slices.Clone(s.newest), func(id posting.ID) bool { return o.judge(id, false) != ask })
-	slices.SortFunc(o.Listed, posting.ID.Compare)
-	o = o.reached(s)
-	o.Spares = o.Until
+// heldOffline returns an order whose time the network has not told. No clock can say which posts came after it.
+func (o purgeOrder) heldOffline() purgeOrder {
+	o.Stage, o.Begun, o.Listed, o.Record = offline, false, nil, posting.ID{}
 	return o
 }
 
-// told takes in the network's time. If that has gone back, a date no longer shows that a post is older than the order.
-func (o purgeOrder) told(now time.Time) purgeOrder {
-	if o.Until > posting.OrderAt(now.Add(posting.ClockSlack)) {
-		o.Until = 0
-	}
-	return o
-}
-
-// done takes in that every post is deleted which the order is sure of.
-func (o purgeOrder) done(undecided []posting.ID) purgeOrder {
-	switch {
-	case o.Restored:
+// done takes in that every post of the order is deleted.
+func (o purgeOrder) done() purgeOrder {
+	if o.Stage, o.Listed = ended, nil; o.Restored {
 		o.Stage = unconfirmed
-	case len(undecided) > 0:
-		o.Stage, o.Listed = asking, slices.SortedFunc(slices.Values(undecided), posting.ID.Compare)
-	default:
-		o.Stage, o.Listed = ended, nil
 	}
 	return o
 }
 
-// confirmed takes in the member's word.
+// confirmed takes in the member's word for an order that may be in a copy.
 func (o purgeOrder) confirmed() purgeOrder {
-	if o.Stage == asking {
-		o.Answered = true
-	} else {
-		o.Restored, o.Cutoff = false, posting.ID{}
-	}
-	o.Stage, o.Unchecked = running, false
+	o.Stage, o.Restored, o.Unchecked, o.Record = running, false, false, posting.ID{}
 	return o
 }
 
@@ -193,6 +178,9 @@ func (o purgeOrder) checked(wasCancelled bool) purgeOrder {
 
 // copied returns an order that is found in a copy of the folder. It may have ended or been cancelled.
 func (o purgeOrder) copied() purgeOrder {
+	if o.Stage == running && !o.Begun {
+		return o.heldOffline()
+	}
 	if o.Stage == running || o.Stage == unconfirmed {
 		o.Stage, o.Restored, o.Spared = unconfirmed, true, 0
 	}
@@ -202,10 +190,10 @@ func (o purgeOrder) copied() purgeOrder {
 // resumed returns an order that a start has found. A snapshot passes for a restart, and its leaving may have been
 // cancelled since. So that one takes only what is older than it, until it is asked for again.
 func (o purgeOrder) resumed() purgeOrder {
-	o.Restored, o.Unchecked = o.Restored || o.Stage == running && o.Leaving, o.Stage == running
-	if o.Stage == unconfirmed && o.Own == endless { // as the fourth release upgraded one that had no date
-		o.Own = max(o.Until, uint64(o.Accepted))
+	if o.Stage == running && !o.Begun {
+		return o.heldOffline()
 	}
+	o.Restored, o.Unchecked = o.Restored || o.Stage == running && o.Leaving, o.Stage == running
 	return o
 }
 
@@ -223,53 +211,30 @@ func (o purgeOrder) repeated() repeat {
 	switch {
 	case o.Stage == unconfirmed || o.Stage == running && o.Restored:
 		return confirms
-	case o.Stage == ended && !o.Stamped && !o.Answered:
+	case o.Stage == ended && !o.Stamped:
 		return renews
 	}
 	return polls
 }
 
-// verdict is what an order makes of a post.
-type verdict uint8
-
-const (
-	spare verdict = iota
-	ask
-	take
-)
-
-// judge is told whether this peer has made the post.
-func (o purgeOrder) judge(id posting.ID, own bool) verdict {
+// takes reports whether the order deletes a post, or would if it were confirmed. own says that this peer has made that.
+func (o purgeOrder) takes(id posting.ID, own bool) bool {
 	_, listed := slices.BinarySearchFunc(o.Listed, id, posting.ID.Compare)
-	switch date := id.Order(); {
-	case listed || o.sparesNone():
-		return take
-	case o.Answered:
-		return spare
-	case date < o.Until || own && date < o.Own:
-		return take
-	case date < o.Spares && !own:
-		return ask
-	}
-	return spare
+	date := id.Order()
+	return listed || o.sparesNone() || date < o.Until || own && date < o.Own || o.Stage == offline && date < o.Limit
 }
 
 // sparesNone reports whether the order takes posts of any date.
 func (o purgeOrder) sparesNone() bool { return o.Leaving && !o.Restored }
 
-// isLike reports whether two orders differ only in when they were given.
-func (o purgeOrder) isLike(other purgeOrder) bool {
-	return o.Stamped && other.Stamped && o.Import == "" && other.Import == "" &&
-		o.Author == other.Author && o.Leaving == other.Leaving && o.Restored == other.Restored
+// standsFor reports whether a request with no until means no more than this order, if that is given anew.
+func (o purgeOrder) standsFor(author posting.Key, request api.Purge) bool {
+	alike := o.Author == author && request.All && request.Until.IsZero() && o.Leaving == request.Leave
+	return alike && !o.Begun && o.Limit == endless && (o.Stage == running || o.Stage == offline)
 }
 
-// mayWait reports whether the order names no date, and has not been reached.
-func (o purgeOrder) mayWait() bool { return o.Spares == endless }
-
-// includes reports whether the order, if it is begun now, does all the work of another that waits.
-func (o purgeOrder) includes(other purgeOrder) bool {
-	return o.isLike(other) && o.mayWait() && other.mayWait() && o.Until >= other.Until && o.Own >= other.Own
-}
+// isCancellable is false once the cutoff may be out, since the holders then finish the work.
+func (o purgeOrder) isCancellable() bool { return o.Stage != running || !o.Record.IsCutoff() }
 
 // isPending reports whether the order is listed, and can be cancelled.
 func (o purgeOrder) isPending() bool {
@@ -277,7 +242,7 @@ func (o purgeOrder) isPending() bool {
 }
 
 func (o purgeOrder) hold() api.Hold {
-	return map[purgeStage]api.Hold{unconfirmed: api.ByCopy, asking: api.ByPosts}[o.Stage]
+	return map[purgeStage]api.Hold{unconfirmed: api.ByCopy, offline: api.ByOffline}[o.Stage]
 }
 
 func (o purgeOrder) named() time.Time { return posting.FirstAt(cmp.Or(o.Named, o.Until)).Time() }
@@ -295,19 +260,18 @@ func (o purgeOrder) id() string {
 type purgeStep uint8
 
 const (
-	// surveying ends with the order replaced by a reached one.
-	surveying purgeStep = iota
-	// sweepingEarly deletes what shows, while the survey fails.
-	sweepingEarly
-	// cuttingOff saves the cutoff, and deletes what shows meanwhile.
-	cuttingOff
-	// sweeping needs a whole list of the author's shard.
+	// checking comes first after a start. It ends with the order replaced by a checked one.
+	checking purgeStep = iota
+	// beginning ends with the order replaced by a begun one.
+	beginning
+	// sweeping deletes what the author's shard lists, and fails unless that list is whole.
 	sweeping
+	// numbering ends with the order replaced by a recorded one, and recording saves its cutoff.
+	numbering
+	recording
 	deletingSaved
 	// deletingOwn comes last, since the posts in the outbox are barred meanwhile. It ends with the order done.
 	deletingOwn
-	// checking comes before all others after a start. It ends with the order replaced by a checked one.
-	checking
 )
 
 func (o purgeOrder) firstStep() purgeStep {
@@ -316,27 +280,25 @@ func (o purgeOrder) firstStep() purgeStep {
 		return checking
 	case o.Import != "":
 		return deletingSaved
-	case o.Answered:
-		return sweeping
-	case o.Cutoff.IsCutoff():
-		return cuttingOff
+	case !o.Begun:
+		return beginning
+	case o.Record.IsCutoff():
+		return recording
 	}
-	return surveying
+	return sweeping
 }
 
 // stepAfter returns the next step, and the wait before it.
 func (o purgeOrder) stepAfter(last purgeStep, succeeded bool) (purgeStep, time.Duration) {
 	switch {
-	case last == surveying:
-		return sweepingEarly, 0
-	case last == sweepingEarly:
-		return surveying, purgePause
 	case !succeeded:
 		return last, purgePause
-	case last == cuttingOff && o.Settled:
+	case last == sweeping && !o.Record.IsCutoff():
+		return numbering, 0
+	case last == recording && o.Settled:
 		return sweeping, 0
-	case last == cuttingOff:
-		return sweeping, api.PurgeSettles // any folder may have been copied, so there may be posts on their way
+	case last == recording:
+		return sweeping, api.PurgeSettles // for the posts that other devices saved before the cutoff
 	}
 	return deletingOwn, 0
 }

@@ -41,7 +41,7 @@ func (a *Account) purgeReceipt(ctx context.Context, id string, deadline time.Tim
 		return api.PurgeReceipt{}, errPurgeCancelled
 	case order.Stage == ended:
 		receipt.State = api.Saved
-	case order.Stage == asking:
+	case order.Stage == offline:
 		receipt.Question = id
 	case a.purges.ctx.Err() != nil:
 		return api.PurgeReceipt{}, store.ErrClosed
@@ -50,7 +50,7 @@ func (a *Account) purgeReceipt(ctx context.Context, id string, deadline time.Tim
 }
 
 // awaitPurge returns an order once it is over, or as it stands when ctx ends.
-// It waits for one that asks, too, since callers poll without a pause.
+// It waits for one that is held, too, since callers poll without a pause.
 func (a *Account) awaitPurge(ctx context.Context, id string) (order purgeOrder, found bool, err error) {
 	for {
 		done := a.purges.takeTurn()
@@ -76,16 +76,6 @@ func (a *Account) orderPurge(ctx context.Context, request api.Purge) (id string,
 	defer release()
 	author := signer.Key()
 	id = purgeOrder{Author: author, Import: request.Import, Named: limitOf(request), Leaving: request.Leave}.id()
-	var seen *survey
-	begins := a.purges.get(id) == nil && (!request.Until.IsZero() || !a.purges.hasLine(author))
-	if request.All && !request.Leave && limitOf(request) > posting.OrderAt(a.clock.Past()) && begins {
-		seen = a.surveyWithin(ctx, author, purgePatience*3/4)
-	}
-	thaw, err := a.publisher.FreezeDates(ctx, author)
-	if err != nil {
-		return "", err
-	}
-	defer thaw()
 	defer a.purges.takeTurn()()
 	before, found, err := a.purgeNow(id)
 	switch {
@@ -97,13 +87,16 @@ func (a *Account) orderPurge(ctx context.Context, request api.Purge) (id string,
 		return "", api.Errorf(api.ErrInvalid,
 			"an identity that leaves spares no posts, so give no until but that of an earlier reply")
 	}
+	for _, p := range a.purges.list() {
+		if p.standsFor(author, request) && !p.asking.Load() {
+			return p.id(), a.giveAnew(p)
+		}
+	}
 	order, err := a.draftOrder(author, request)
 	if err != nil {
 		return "", err
 	}
-	if order.Settled = found; seen != nil {
-		order = order.reachedAtOnce(*seen)
-	}
+	order.Settled = found
 	return order.id(), a.movePurge(order)
 }
 
@@ -117,23 +110,40 @@ func (a *Account) draftOrder(author posting.Key, request api.Purge) (order purge
 		return order, cmp.Or(err, api.Errorf(api.ErrNotFound, "the identity %q has made no import named %q on this peer",
 			cmp.Or(request.As, api.DefaultIdentity), request.Import))
 	}
+	at, err := a.ordering(author, limitOf(request))
+	return newOrder(author, request, at), err
+}
+
+func (a *Account) ordering(author posting.Key, limit uint64) (ordering, error) {
 	confirmed := a.clock.Confirmed()
-	at := ordering{past: posting.OrderAt(a.clock.Past()), stamp: max(posting.OrderAt(a.publisher.Stamp()), 1)}
-	if confirmed {
+	at := ordering{past: posting.OrderAt(a.clock.Past()), elapsed: a.clock.Elapsed()}
+	if at.stamp = max(posting.OrderAt(a.publisher.Stamp()), 1); confirmed {
 		at.past = at.stamp
 	}
 	own, err := a.ownPosts(author)
 	for _, id := range own {
-		if id.Order() < limitOf(request) {
+		if id.Order() < limit {
 			at.own = max(at.own, id.Order()+1)
 		}
 	}
-	return newOrder(author, request, at), err
+	return at, err
+}
+
+// giveAnew has an order that has not begun take the posts up to now. It needs the turn.
+func (a *Account) giveAnew(p *purge) error {
+	at, err := a.ordering(p.Author, p.Limit)
+	if err != nil || a.purges.get(p.id()) != p {
+		return cmp.Or(err, publish.ErrNotPending)
+	}
+	return a.movePurge(p.givenAt(at))
 }
 
 // cancelPurge stops the purge with this id, if there is one. The deletes that it has begun go on.
 func (a *Account) cancelPurge(id string) (found bool, err error) {
 	for p := a.purges.get(id); p != nil; p = a.purges.get(id) {
+		if !p.isCancellable() {
+			return true, api.Errorf(api.ErrConflict, "too late to cancel: the posts are deleted, and the network is being told")
+		}
 		if err = a.replacePurge(p, p.cancelled()); !errors.Is(err, publish.ErrNotPending) {
 			return true, err
 		}
@@ -142,10 +152,18 @@ func (a *Account) cancelPurge(id string) (found bool, err error) {
 }
 
 func (a *Account) confirmPurge(ctx context.Context, p *purge) (api.State, error) {
-	if p.hold() != "" {
-		if err := a.replacePurge(p, p.confirmed()); err != nil && !errors.Is(err, publish.ErrNotPending) {
-			return "", err
-		}
+	var err error
+	switch p.Stage {
+	case offline:
+		done := a.purges.takeTurn()
+		err = a.giveAnew(p)
+		done()
+	case unconfirmed:
+		err = a.replacePurge(p, p.confirmed())
+	default:
+	}
+	if err != nil && !errors.Is(err, publish.ErrNotPending) {
+		return "", err
 	}
 	receipt, err := a.purgeReceipt(ctx, p.id(), time.Now().Add(purgePatience))
 	return receipt.State, err
@@ -157,13 +175,8 @@ func (a *Account) withPurges(writes []api.PendingWrite) []api.PendingWrite {
 	for _, p := range a.purges.list() {
 		write := api.PendingWrite{
 			ID: p.id(), Kind: api.PurgeWrite, Key: p.Author.String(), Since: time.UnixMicro(p.Accepted).UTC(),
-			Time: p.named(), Waiting: cmp.Or(waits[p.Stage], api.ForConfirmation), Held: p.hold(), Cancellable: true,
-			Import: p.Import, Deleted: int(p.deleted.Load()),
-		}
-		if p.Stage == asking {
-			for _, id := range p.Listed {
-				write.Undecided = append(write.Undecided, id.String())
-			}
+			Time: p.named(), Waiting: cmp.Or(waits[p.Stage], api.ForConfirmation), Held: p.hold(),
+			Cancellable: p.isCancellable(), Import: p.Import, Deleted: int(p.deleted.Load()),
 		}
 		writes = append(writes, write)
 	}

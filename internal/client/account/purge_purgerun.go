@@ -20,6 +20,9 @@ import (
 // purgeWidth deletes are under way at a time, which leaves the outbox and the upload to new posts.
 const purgeWidth = 8
 
+// surveyPause lies between the first two tries at a read. A peer whose time lags learns better from each.
+const surveyPause = 50 * time.Millisecond
+
 var errUnlisted = errors.New("too few replicas answer to list the author's posts")
 
 // purgeRun is the work of a running purge since the peer started.
@@ -27,8 +30,6 @@ type purgeRun struct {
 	*purge
 	account *Account
 	signer  posting.Signer
-	// undecided are the posts that the last sweep has left for the member to decide on.
-	undecided []posting.ID
 
 	mu sync.Mutex
 	// states are those of the deletes that it has made. The pending ones wait for the rate, or for their posts.
@@ -42,88 +43,129 @@ func newPurgeRun(a *Account, p *purge) *purgeRun {
 
 // run takes the order's steps until it has been replaced.
 func (r *purgeRun) run() {
+	if !r.Begun {
+		r.account.purges.runners.Go(r.holdIfOffline)
+	}
 	for step, pause := r.firstStep(), time.Duration(0); async.Sleep(r.replaced, pause); {
 		step, pause = r.stepAfter(step, r.take(r.replaced, step) == nil)
 	}
 }
 
+// holdIfOffline holds an order if nobody has answered by the time that its request must be, or that a far link needs.
+func (r *purgeRun) holdIfOffline() {
+	a := r.account
+	wait := purgePatience*7/8 + a.reader.LinkGrace()
+	if async.Sleep(r.replaced, wait) && a.reader.Endpoint.Unanswered() > wait {
+		_ = a.replacePurge(r.purge, r.heldOffline()) // or else the next start does
+	}
+}
+
 func (r *purgeRun) take(ctx context.Context, step purgeStep) error {
 	a := r.account
-	if !a.clock.Confirmed() { // until the network has been heard, a cancel undoes everything
+	if step != beginning && !a.clock.Confirmed() { // until the network has been heard, a cancel undoes everything
 		return errUnlisted
 	}
 	switch step {
 	case checking:
 		return r.checkForCancel(ctx)
-	case surveying:
-		if seen := a.survey(ctx, r.Author); seen != nil {
-			return a.replacePurge(r.purge, r.reached(*seen))
-		}
-		return errUnlisted
-	case cuttingOff:
-		return r.cutOff(ctx)
-	case sweepingEarly, sweeping:
-		return r.sweep(ctx)
+	case beginning:
+		return r.inTurn(ctx, r.begin)
+	case sweeping:
+		return r.inTurn(ctx, r.sweep)
+	case numbering:
+		return r.inTurn(ctx, r.number)
+	case recording:
+		cutoff, _ := r.signer.Tombstone(r.Record) // which is the author's
+		return a.publisher.SaveCutoff(ctx, cutoff)
 	case deletingSaved:
 		saved, err := a.publisher.SavedPosts(r.Author)
 		return cmp.Or(err, r.deleteEach(ctx, slices.DeleteFunc(saved, r.spares)))
 	default:
-		a.leaveLine(r.purge)
 		if err := r.deleteOwn(ctx); err != nil {
 			return err
 		}
-		return a.endPurge(r.purge, r.undecided)
+		return a.replacePurge(r.purge, r.done())
 	}
 }
 
 func (r *purgeRun) spares(own posting.ID) bool { return !r.covers(own) }
 
-// cutOff saves the cutoff. What shows goes at once, however long that takes.
-func (r *purgeRun) cutOff(ctx context.Context) error {
-	cutoff, err := r.signer.Tombstone(r.Cutoff)
+// inTurn keeps an author's purges from reading at once, which would fill a slow link so that none ended.
+func (r *purgeRun) inTurn(ctx context.Context, read func(context.Context) error) error {
+	done, err := r.account.publisher.TakeTurn(ctx, "purge "+r.Author.String())
 	if err != nil {
 		return err
 	}
-	var early sync.WaitGroup
-	defer early.Wait()
-	early.Go(func() { _ = r.sweep(ctx) }) // another follows
-	return r.account.publisher.SaveCutoff(ctx, cutoff)
+	defer done()
+	return read(ctx)
+}
+
+// begin learns the network's time from the author's shard, whose replicas answer no peer that lags.
+func (r *purgeRun) begin(ctx context.Context) error {
+	a := r.account
+	r.asking.Store(true)
+	defer r.asking.Store(false)
+	for pause := time.Duration(0); pause < purgePause && async.Sleep(ctx, pause); pause = 2*pause + surveyPause {
+		posts, _, whole := a.reader.PostsBy(ctx, r.Author, shard.Top())
+		if !a.clock.Confirmed() || !whole && len(posts) == 0 {
+			continue
+		}
+		age := a.clock.Elapsed() - r.given
+		var listed []posting.ID
+		for _, post := range posts {
+			if age < purgePatience {
+				listed = append(listed, post.ID)
+			}
+		}
+		return a.replacePurge(r.purge, r.begun(posting.OrderAt(a.clock.Now().Add(-age)), listed))
+	}
+	return errUnlisted
+}
+
+// number gives the order the next epoch.
+func (r *purgeRun) number(ctx context.Context) error {
+	a := r.account
+	epoch, whole := a.hearPurges(ctx, r.Author)
+	if !whole {
+		return errUnlisted
+	}
+	return a.replacePurge(r.purge, r.recorded(epoch, posting.OrderAt(a.clock.Now())))
+}
+
+// hearPurges reads an author's purges, and returns their highest epoch.
+func (a *Account) hearPurges(ctx context.Context, author posting.Key) (epoch uint16, whole bool) {
+	recalls, whole := a.reader.RecallsBy(ctx, author)
+	for _, recall := range recalls {
+		a.publisher.Hear(recall)
+		epoch = max(epoch, recall.ID.PurgeEpoch())
+	}
+	return epoch, whole
 }
 
 // sweep goes once through the author's shard.
 func (r *purgeRun) sweep(ctx context.Context) error {
-	a, top := r.account, posting.LastAt(r.Spares)
-	if r.sparesNone() || len(r.Listed) > 0 || r.Spares == endless {
+	a, top := r.account, posting.LastAt(max(r.Until, r.Own))
+	if r.sparesNone() || len(r.Listed) > 0 {
 		top = shard.Top()
 	}
-	r.undecided = nil
 	for high := &top; high != nil; {
 		posts, next, whole := a.reader.PostsBy(ctx, r.Author, *high)
-		if told := r.told(a.clock.Now()); told.Until != r.Until {
-			return cmp.Or(a.replacePurge(r.purge, told), errUnlisted)
+		if r.Until > posting.OrderAt(a.clock.Now().Add(posting.ClockSlack)) { // the network's time has gone back
+			return cmp.Or(a.replacePurge(r.purge, r.heldOffline()), errUnlisted)
 		}
-		if err := r.deleteEach(ctx, r.sort(posts)); err != nil || !whole {
+		var taken []posting.ID
+		for _, post := range posts {
+			if _, unknown := a.publisher.Receipt(post.ID); r.takes(post.ID, unknown == nil) {
+				a.publisher.Found(post) // only one replica may have it
+				taken = append(taken, post.ID)
+			}
+		}
+		if err := r.deleteEach(ctx, taken); err != nil || !whole {
 			return cmp.Or(err, errUnlisted)
 		}
 		high = next
 	}
 	return nil
-}
-
-// sort returns the listed posts that are to go, and notes the undecided ones.
-func (r *purgeRun) sort(posts []*posting.Record) (taken []posting.ID) {
-	for _, post := range posts {
-		_, unknown := r.account.publisher.Receipt(post.ID)
-		switch r.judge(post.ID, unknown == nil) {
-		case take:
-			r.account.publisher.Found(post) // only one replica may have it
-			taken = append(taken, post.ID)
-		case ask:
-			r.undecided = append(r.undecided, post.ID)
-		case spare:
-		}
-	}
-	return taken
 }
 
 // ownPosts returns the posts that this peer knows of. It looks at the outbox first, since a post leaves that for a receipt.

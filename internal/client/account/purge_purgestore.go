@@ -14,11 +14,11 @@ import (
 
 func orderKey(id string) []byte { return []byte(metakey.PurgePrefix + id) }
 
-// put also keeps the order's cutoff from holding this peer's posts, which the order sees to itself.
+// put also keeps the order's cutoff from holding the posts that this peer takes from now on.
 func (o purgeOrder) put(w store.Writer) error {
 	err := store.PutCBOR(w, store.Meta, orderKey(o.id()), o)
-	if err == nil && o.Cutoff.IsCutoff() {
-		err = publish.Lift(w, o.Author, o.Cutoff)
+	if err == nil && o.Begun && o.Import == "" && o.Until < o.Limit {
+		err = publish.NoteHeard(w, o.Author, o.Until)
 	}
 	return err
 }
@@ -48,7 +48,7 @@ func suspendPurges(w store.Writer) error {
 	}
 	orders, err := ordersIn(w)
 	for _, order := range orders {
-		if order = order.copied(); err == nil && order.Stage == unconfirmed {
+		if order = order.copied(); err == nil && order.hold() != "" {
 			err = cmp.Or(settleNotes(w, &order), order.put(w))
 		}
 	}

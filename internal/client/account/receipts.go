@@ -34,7 +34,7 @@ func (a *Account) post(ctx context.Context, post *posting.Record, origin publish
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	if unchecked && !repeats && a.mayBeElsewhere(post.Author) {
+	if unchecked && !repeats {
 		return api.Receipt{}, api.Errorf(api.ErrUnavailable, "the post was saved before, but too few replicas answer to tell whether it has been deleted since")
 	}
 	if !repeats && a.purges.mayYetTake(post) {

@@ -53,7 +53,6 @@ func (a *Account) exportSecret(ctx context.Context, name string) (string, error)
 		return "", err
 	}
 	defer release()
-	a.keyring.share(signer)
 	return SecretOf(signer.Secret), nil
 }
 

@@ -86,7 +86,7 @@ func forgetIdleApps(w store.Writer, busy map[posting.Key]bool) error {
 	var notes [][]byte
 	for _, permit := range keysUnder(w, store.Meta, []byte(metakey.PermitPrefix)) {
 		app := posting.Key(permit[len(metakey.PermitPrefix):])
-		if busy[app] || hasReceipt[posting.CutoffID(app, 0, 0).Author()] {
+		if busy[app] || hasReceipt[app.Tag()] {
 			continue
 		}
 		notes = append(notes, permit)

@@ -59,15 +59,34 @@ func (a *Account) reindex(ctx context.Context, identity api.Identity) (done bool
 	return err == nil || errors.Is(err, errIndexed)
 }
 
-// isOld reports whether a pending order is from a store of version 2 or 3.
-func (o purgeOrder) isOld() bool { return o.Spares == 0 && o.isPending() }
+// isOld reports whether a pending order is from a store of version 4 or earlier.
+func (o purgeOrder) isOld() bool { return o.Limit == 0 && o.isPending() }
 
 // stampLag bounds the microseconds between the choice of Until and the noting of Accepted in a store of version 2.
 // No repeat can come so soon.
 const stampLag = 250
 
-// upgraded returns an old order in today's form.
-func (o purgeOrder) upgraded() purgeOrder {
+// upgraded returns an old order in today's form. own lies above all of this peer's posts.
+// One that had yet to learn which posts it takes is held, and then takes those before its peer's time at the order.
+func (o purgeOrder) upgraded(own uint64) purgeOrder {
+	// Spares was lowered to the time at which the order reached the network.
+	sure := o.Cutoff.IsCutoff() && (o.Spares == o.Until || o.Answered) && o.Stage != offline
+	if o.Spares == 0 {
+		sure, o = o.Doubt == nil, o.upgradedFromThird()
+	}
+	if o.Own == endless {
+		o.Own = max(o.Until, own, uint64(o.Accepted))
+	}
+	o.Limit, o.Begun = o.Spares, true
+	o.Spares, o.Cutoff, o.Answered = 0, posting.ID{}, false
+	if sure || o.Import != "" || o.Leaving {
+		return o
+	}
+	o.Limit = min(o.Limit, max(o.Own, 1))
+	return o.heldOffline()
+}
+
+func (o purgeOrder) upgradedFromThird() purgeOrder {
 	// Version 2 noted no stage, and only a repeat could leave a finished order behind.
 	if o.Stage == unconfirmed && !o.Restored && o.Accepted-int64(o.Until) < stampLag {
 		o.Stage, o.Stamped = running, true
@@ -75,8 +94,6 @@ func (o purgeOrder) upgraded() purgeOrder {
 	o.Named, o.Own, o.Spares = cmp.Or(o.Named, o.Until), max(o.Own, o.Until), max(o.Until, 1)
 	if o.Doubt != nil { // its Until was only an upper bound
 		o.Until, o.Doubt = min(o.Until, uint64(o.Doubt.Floor)), nil
-	} else if o.Import == "" {
-		o.Cutoff = posting.CutoffID(o.Author, o.Spares, uint64(o.Accepted))
 	}
 	return o
 }
@@ -88,9 +105,7 @@ func upgradeOrders(w store.Writer) error {
 		if !order.isOld() {
 			continue
 		}
-		if order = order.upgraded(); order.Own == endless {
-			order.Own = max(order.Until, aboveStoredPosts(w, order.Author))
-		}
+		order = order.upgraded(aboveStoredPosts(w, order.Author))
 		if order.Stage == unconfirmed && api.CheckImportName(order.Import) == nil {
 			p := purge{purgeOrder: order, members: membersOf(w, order)}
 			err = cmp.Or(err, publish.HoldWrites(w, func(r *posting.Record) bool {

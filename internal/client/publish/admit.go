@@ -50,7 +50,7 @@ func (j *job) admitInTurn() (r report) {
 			return report{err: errAgain}
 		}
 	}
-	r = j.admitRightlyDated(j.subject)
+	r = j.admit(j.subject)
 	j.mu.Lock()
 	j.hasPass = r.admission != nil
 	j.mu.Unlock()
@@ -148,7 +148,8 @@ func (j *job) giveBack(record *posting.Record) {
 
 // freeSlot gives back that of a write which has ended unsent. Should a replica have its claim, the next write is told to take another.
 func (j *job) freeSlot() {
-	cancelled := errors.Is(j.unlessDropped(func() error { return nil }), errCancelled)
+	dropped := j.unlessDropped(func() error { return nil })
+	cancelled := errors.Is(dropped, errCancelled) || errors.Is(dropped, errReposted)
 	if (cancelled || j.saved) && !j.Sent && !j.isDuty() {
 		j.slots.release(j.record.Author, j.Slot)
 		j.slots.uncount(j.record)
@@ -262,7 +263,7 @@ func (j *job) newPetition(b *ballot) *petition {
 	p := &petition{
 		publisher: j.Publisher, record: record, claim: b.claim, at: shard.Author(record.Author, shard.Posts).Home,
 		request: wire.Admit{Period: b.period, Anew: j.Admitted, Peek: b.exhausted},
-		first:   newArbiter(b.claim != nil && !b.exhausted && j.Shared(record.Author), j.Endpoint.TypicalRTT()),
+		first:   newArbiter(b.claim != nil && !b.exhausted, j.Endpoint.TypicalRTT()),
 	}
 	j.petitioned = cmp.Or(j.petitioned, time.Now())
 	p.firstTried = j.petitioned
@@ -277,7 +278,7 @@ func (j *job) newPetition(b *ballot) *petition {
 		p.request.Record = record.Raw
 	default:
 		p.request.Record = record.Unsigned()
-		p.request.Unheard, p.request.Lifted = j.heeded(record)
+		p.request.Unheard = j.unheard(record)
 	}
 	return p
 }

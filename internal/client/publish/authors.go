@@ -98,7 +98,7 @@ func (p *Publisher) DeleteInBulk(ctx context.Context, tombstone *posting.Record)
 
 func (j *job) waitsFor() api.Wait {
 	switch {
-	case j.isHeld():
+	case j.isHeld() || j.isAhead(j.record):
 		return api.ForConfirmation
 	case j.spent.Load() == j.period():
 		return api.ForRate

@@ -221,6 +221,7 @@ func decide(answers []ruling, record *posting.Record, period uint64, claim *post
 				admission.Signatures = append(admission.Signatures, a.Body.Signature)
 			}
 			r.admission, r.recalled, r.signedBy = admission, verdict == wire.Recalled, signers[0].Set
+			r.finished = slices.ContainsFunc(answers, func(a ruling) bool { return a.Body.Finished })
 			return r, true
 		}
 	}

@@ -140,7 +140,6 @@ func (j *job) cancelDelete() (api.State, error) {
 		post := task{
 			Record: t.Former[0], Slot: t.Slot, Admitted: sent, Sent: sent, Admission: t.Admission,
 			Accepted: t.PostAccepted, Doubt: t.PostDoubt, Caution: t.PostCaution, Restored: true,
-			Dated: t.Dated, Replaces: t.Replaces,
 		}
 		if post.Accepted == 0 { // an earlier release did not keep it
 			post.Accepted, post.Doubt = t.Accepted, t.Doubt

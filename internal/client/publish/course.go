@@ -34,6 +34,10 @@ const (
 	toTerms   step = "terms"
 	toAll     step = "all"
 	toRecalls step = "recalls"
+	// opening puts a tombstone on its author's shard as unfinished, so that the replicas see it through if we do not.
+	opening step = "open"
+	// followingUp deletes the later edits of a deleted post.
+	followingUp step = "follow up"
 	// restoring puts a half-published post on its author's shard, where it earns its tombstone.
 	restoring    step = "restore"
 	awaitingPost step = "await post"
@@ -74,6 +78,8 @@ type report struct {
 	admission *wire.Admission
 	// recalled says that the author's shard has a tombstone among its recalls, and has not met its post.
 	recalled bool
+	// finished says that it has a tombstone which has reached its post's terms.
+	finished bool
 	// met are the records that the author's replicas have shown, and cutoff one that holds a post back.
 	met    []*posting.Record
 	cutoff *posting.Record
@@ -141,20 +147,33 @@ func (c *course) next(done step, r report, now time.Time) step {
 
 // plan follows an admission.
 func (c *course) plan(r report) {
-	lacksPost := c.subject.Kind == posting.Tombstone && (r.recalled || r.admission.Slot.Number != wire.FreeSlot)
 	switch {
+	case c.isDuty() && c.subject.Kind == posting.Tombstone:
+		c.ahead = []step{toTerms, toAuthor, finishing}
 	case c.isDuty():
 		c.ahead = []step{toAll, finishing}
 	case c.subject.ID.IsCutoff():
 		c.ahead = []step{toRecalls, finishing}
 	case c.subject.Kind == posting.Post:
 		c.ahead = []step{committing, toAll, finishing}
-	case !lacksPost:
+	case c.subject.Kind == posting.Profile:
 		// The author's replicas name the versions whose shards it must reach, and see it through if we do not.
 		c.ahead = []step{committing, toAuthor, toAll, finishing}
-	case c.knowsTerms():
-		c.ahead = []step{committing, toTerms, toAuthor, toAll, finishing}
-	case !r.recalled:
+	default:
+		c.planDelete(r)
+	}
+}
+
+// planDelete has a tombstone go to its author's shard last, since it is the evidence there that the terms have it.
+func (c *course) planDelete(r report) {
+	atAuthor := !r.recalled && r.admission.Slot.Number == wire.FreeSlot
+	rest := []step{toTerms, toAuthor, toAll, followingUp, finishing}
+	switch {
+	case c.knowsTerms() && atAuthor && !r.finished:
+		c.ahead = append([]step{committing, opening}, rest...)
+	case c.knowsTerms() || r.finished:
+		c.ahead = append([]step{committing}, rest...)
+	case !atAuthor && !r.recalled:
 		// A delete whose post never comes must be possible to give up, so a recall does not commit it.
 		c.ahead = []step{toRecalls}
 	default:
@@ -225,5 +244,6 @@ func (c *course) moveOn(later *posting.Record) {
 		c.Former = append(c.Former, c.Record)
 	}
 	c.Unfinished = c.Unfinished || c.subject.Kind == posting.Post
-	c.Record, c.subject = later.Raw, later
+	c.subject = later.Finished()
+	c.Record = c.subject.Raw
 }

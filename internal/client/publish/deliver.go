@@ -41,6 +41,8 @@ const (
 // delivery is the writing of a record to one term. Publisher.mu guards replicas, acked and obstacle.
 type delivery struct {
 	term shard.Term
+	// opens is set if a tombstone is to be stored as unfinished.
+	opens bool
 	// refuted counts the tries in a row at which a lane has denied a contact's hint.
 	refuted int
 	// lane is where the last try led, so that a backlog does not swamp the term's contacts, and laneTries counts the tries there.
@@ -183,7 +185,7 @@ func (j *job) deliver(d *delivery, record *posting.Record, t *ticket, pay func()
 		// A card fits no child, and earlier releases let strangers split its home.
 		w.write.Insists = w.returned || record.Kind == posting.Card || d.dividedAt == to && d.divided >= insistAfter
 		if w.isAtAuthor() {
-			w.write.Unheard, w.write.Lifted = j.heeded(record)
+			w.write.Unheard, w.write.Unfinished = j.unheard(record), d.opens
 			w.write.Wary = w.write.Unheard != 0 && j.isWary()
 			w.displaced = j.shownPost
 		}

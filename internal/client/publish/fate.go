@@ -28,6 +28,8 @@ type fate struct {
 	// dropped is the reason, if it was.
 	dropped  error
 	finished bool
+	// untold says that the request of a post has yet to be answered, so that nobody knows its ID.
+	untold bool
 }
 
 var (

@@ -55,12 +55,8 @@ type job struct {
 	vigil, inTouch vigil
 	// anchored says that a post is saved on its author's shard, where a purge will list it.
 	anchored bool
-	// cancelledPurges are the cutoffs that a restored post passes.
-	cancelledPurges []posting.ID
 	// planned is an edit's, until the peer stops.
 	planned planned
-	// recalledEarly says that the note for a delete that is dated ahead has been saved since the peer started.
-	recalledEarly bool
 	// interrupted says that the job was stopped for a delete, which must find its task.
 	interrupted atomic.Bool
 	// unexcused ends with ctx, or when the author's device has done this duty.

@@ -43,7 +43,7 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 		if err := p.Barred(record); err != nil {
 			return nil, err
 		}
-		t.Caution.Heard, t.Dated = p.heard(record.Author), !origin.New
+		t.Caution.Heard = p.heard(record.Author)
 	}
 	switch {
 	case record.Kind == posting.Post && p.halted[record.ID] > 0:
@@ -66,7 +66,10 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 	j := p.newJob(key, t, record)
 	j.overCount, j.alongside, j.unheardOf = overCount, alongside, origin.New && record.Kind == posting.Post
 	j.justRead, j.submitted = origin.current, p.Clock.Elapsed()
-	j.vigil, j.inTouch = vigil{last: j.submitted}, vigil{last: j.submitted}
+	// A purge of any age deletes a post that is dated before it.
+	isBackdated := now.Sub(record.ID.Time()) > api.PurgeSettles
+	j.vigil, j.inTouch = vigil{last: j.submitted, broken: isBackdated}, vigil{last: j.submitted}
+	j.untold = true
 	p.start(j)
 	return j, nil
 }

@@ -83,7 +83,7 @@ func (j *job) await(ctx context.Context) (api.State, error) {
 	if err == nil && j.ctx.Err() != nil {
 		err = j.unlessDropped(func() error { return nil })
 	}
-	if err != nil && !errors.Is(err, errRedated) {
+	if err != nil && !errors.Is(err, errReposted) {
 		return "", err
 	}
 	return api.Pending, ctx.Err()

@@ -61,11 +61,7 @@ func (p *Publisher) Pending() ([]api.PendingWrite, error) {
 		writes, records, tasks = append(writes, write), append(records, record), append(tasks, t)
 		return true
 	})
-	anyHeld := slices.ContainsFunc(writes, func(w api.PendingWrite) bool { return w.Waiting == api.ForConfirmation })
 	for i, record := range records {
-		if anyHeld && writes[i].Held == "" && p.awaitsHeldPost(record) {
-			writes[i].Waiting = api.ForConfirmation
-		}
 		switch {
 		case record.Kind == posting.Post && !writes[i].Cancellable:
 			_, writes[i].Cancellable = p.secretOf(record.Author)
@@ -105,10 +101,4 @@ func describe(t task, record *posting.Record) api.PendingWrite {
 func (p *Publisher) secretOf(author posting.Key) (posting.Signer, bool) {
 	signer, ok := p.Signer(author)
 	return signer, ok && signer.For == nil
-}
-
-// sharedSecretOf is secretOf for a secret that other devices have too. Only such devices leave each other notes.
-func (p *Publisher) sharedSecretOf(author posting.Key) (posting.Signer, bool) {
-	signer, ok := p.secretOf(author)
-	return signer, ok && p.Shared(author)
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,8 +42,6 @@ type Config struct {
 	Rand *rand.Rand
 	// Signer returns what can claim an author's slots on this peer.
 	Signer func(posting.Key) (posting.Signer, bool)
-	// Shared reports whether an identity's secret is on other devices too.
-	Shared func(posting.Key) bool
 	// Barred says why a post may not go out. It must not call the publisher.
 	Barred func(post *posting.Record) error
 	// See is told of this peer's own profiles once they are admitted: what it saved counts as seen.
@@ -52,6 +51,8 @@ type Config struct {
 	FindProfile func(context.Context, posting.Key) (current *posting.Record, answered bool)
 	// Find returns what a term has under an id. FindToAdmit can be sure of one that is being restored.
 	Find, FindToAdmit func(context.Context, shard.Shard, posting.ID) (found *posting.Record, sure bool)
+	// PostsAt returns an author's posts of one second.
+	PostsAt func(context.Context, posting.Key, time.Time) (posts []*posting.Record, whole bool)
 	// Authors returns the keys that write on this peer, and Recalls the network's of one.
 	Authors func() []posting.Key
 	Recalls func(context.Context, posting.Key) (recalls []*posting.Record, whole bool)
@@ -71,9 +72,7 @@ type Publisher struct {
 	lookingAhead atomic.Int64
 	// turns maps the names that are held to channels that close when they are let go.
 	turns sync.Map
-	// polled are the deletes that were last called pending. Each that has ended has until when that is news.
-	polled *lru.Cache[posting.ID, time.Duration]
-	// found are the members' own posts that have lately been shown or cancelled.
+	// found are the members' own posts that have lately been shown or cancelled, and nil for those deleted since.
 	found   *lru.Cache[posting.ID, []byte]
 	checker *checker
 
@@ -94,8 +93,7 @@ func Start(cfg Config) *Publisher {
 	p := &Publisher{Config: cfg, jobs: map[string]*job{}, halted: map[posting.ID]int{}}
 	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
 	p.yielding = rate.NewLimiter(yieldRounds, usualRounds)
-	p.found, _ = lru.New[posting.ID, []byte](foundKept) // fails only for a size below 1
-	p.polled, _ = lru.New[posting.ID, time.Duration](maxJobs)
+	p.found, _ = lru.New[posting.ID, []byte](maxJobs) // fails only for a size below 1
 	p.ctx = p.workers.Open()
 	p.checker = newChecker(p)
 	p.workers.Go(func() { p.checker.run(p.ctx) })
@@ -143,12 +141,13 @@ func (p *Publisher) Compose(author posting.Signer, draft api.Draft) (*posting.Re
 	}
 	switch now := p.Verifier.Now(); {
 	case draft.Time.IsZero():
-		draft.Time = p.stamp(now)
+		draft.Time = p.stamp(slices.MaxFunc([]time.Time{now, p.Clock.Past()}, time.Time.Compare))
 	case draft.Time.After(now.Add(FutureSlack)):
 		return nil, api.Errorf(api.ErrInvalid, "the post is dated in the future; the network's time is %s", now.UTC().Format(time.RFC3339))
 	case draft.Time.Unix() < 0:
 		return nil, api.Errorf(api.ErrInvalid, "the post is dated before 1970")
 	}
+	author = author.InEpoch(p.EpochAt(author.Key(), draft.Time))
 	post, err := author.WithPayload(draft.Payload).WithLabels(draft.Labels).Post(draft.Time, draft.Text)
 	if err != nil {
 		return nil, api.Errorf(api.ErrInvalid, "%w", err)
@@ -169,9 +168,9 @@ func (p *Publisher) Post(ctx context.Context, post *posting.Record, origin Origi
 
 func (p *Publisher) post(ctx context.Context, post *posting.Record, origin Origin, alongside func(store.Writer) error) (api.Receipt, error) {
 	receipt, err := p.Receipt(post.ID)
-	signedAnew := receipt.ID != post.ID.String()
+	replaced := receipt.ID != post.ID.String()
 	ended := receipt.State == api.Saved && !origin.Lost || receipt.State == api.Deleted
-	if err == nil && (signedAnew || ended || p.Undelivered(post.ID) != nil) {
+	if err == nil && (replaced || ended || p.Undelivered(post.ID) != nil) {
 		if alongside != nil {
 			err = p.Store.Update(alongside)
 		}
@@ -189,7 +188,7 @@ func (p *Publisher) post(ctx context.Context, post *posting.Record, origin Origi
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	state, err := j.await(ctx)
+	state, err := j.awaitCurrent(ctx)
 	if state != "" && alongside != nil && !noted.Load() { // the job was another request's, or had nothing to keep
 		err = cmp.Or(p.Store.Update(alongside), err)
 	}
@@ -231,33 +230,28 @@ func (p *Publisher) isSurelyNoPost(ctx context.Context, tombstone *posting.Recor
 	return found == nil && sure
 }
 
-// Delete publishes a signed tombstone, wherever its post was made.
-func (p *Publisher) Delete(ctx context.Context, tombstone *posting.Record) (api.State, error) {
-	return p.deleteCurrent(ctx, tombstone)
-}
-
 // Adopt sees a post or delete through that was found in its author's shard. That comes first, so its terms may lack it.
 func (p *Publisher) Adopt(ctx context.Context, record *posting.Record) (api.State, error) {
 	if record.Kind == posting.Tombstone {
-		return p.delete(ctx, record, Origin{adopted: true})
+		return p.delete(ctx, record.Finished(), Origin{adopted: true})
 	}
 	j, err := p.submit(task{Record: record.Raw}, record, Origin{}, nil)
 	if err != nil {
 		return "", err
 	}
-	return j.await(ctx)
+	return j.awaitCurrent(ctx)
 }
 
 func (p *Publisher) delete(ctx context.Context, tombstone *posting.Record, origin Origin) (api.State, error) {
-	if p.tellEnd(tombstone.ID) {
-		return api.Saved, nil
-	}
 	j, err := p.startDelete(tombstone, origin)
 	if err != nil {
 		return "", err
 	}
 	state, err := j.await(ctx)
-	p.noteReply(tombstone.ID, state)
+	// On a slow link no repeat ends in time. This peer has seen the delete through, and the post has not shown since.
+	if post, seen := p.found.Peek(tombstone.ID); seen && post == nil && state == api.Pending {
+		state = api.Saved
+	}
 	return state, err
 }
 
@@ -265,18 +259,18 @@ func (p *Publisher) delete(ctx context.Context, tombstone *posting.Record, origi
 func (p *Publisher) startDelete(tombstone *posting.Record, origin Origin) (*job, error) {
 	id := tombstone.ID
 	t := task{Record: tombstone.Raw, ByCancel: origin.byCancel, Sent: origin.adopted}
+	t.Asked = origin == Origin{}
 	var replacePost func(store.Writer) error
 	if post, ok := p.halt(id); ok {
 		t.Former, t.Slot, t.Unfinished = [][]byte{post.Record}, post.Slot, true
 		// To earn its tombstone a free admission, a held post would have to be put on its author's shard.
 		t.Admitted, t.Admission = post.Admitted && post.Caution.hold() == "", post.Admission
-		t.PostCaution, t.Dated, t.Replaces = post.Caution, post.Dated, post.Replaces
-		t.PostAccepted, t.PostDoubt = post.Accepted, post.Doubt
+		t.PostCaution, t.PostAccepted, t.PostDoubt = post.Caution, post.Accepted, post.Doubt
 		// The tombstone takes the post's place in one step, so that a crash leaves one or the other.
 		replacePost = func(w store.Writer) error { return w.Delete(store.Outbox, taskKey(id, posting.SumOf(post.Record))) }
 	} else if kept, _ := p.kept(id); kept.State == api.Saved {
 		t.Former, t.Admitted = [][]byte{kept.Record}, true
-	} else if post, ok := p.found.Peek(id); ok {
+	} else if post, _ := p.found.Peek(id); post != nil {
 		t.Former = [][]byte{post}
 	} else {
 		t.Homes = kept.homes()

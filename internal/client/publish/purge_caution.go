@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -15,9 +14,12 @@ import (
 type caution struct {
 	// Heard is the highest number of a cutoff that a post is known to come after.
 	Heard uint64 `cbor:"1,keyasint,omitzero"`
-	// Met is the cutoff that holds it, and Overruled the last that did.
-	Met       posting.ID `cbor:"2,keyasint,omitzero"`
-	Overruled posting.ID `cbor:"3,keyasint,omitzero"`
+	// Met is the cutoff that holds it.
+	Met posting.ID `cbor:"2,keyasint,omitzero"`
+	// Lost says that a post was saved, and that no shard has it any more.
+	Lost bool `cbor:"40,keyasint,omitzero"`
+	// Unsure says that a delete is of what may be a later edit of a deleted post.
+	Unsure bool `cbor:"41,keyasint,omitzero"`
 	// Copied says that the write was found in a copy of the folder, whose original may have cancelled it.
 	Copied bool `cbor:"4,keyasint,omitzero"`
 	// Insists says that the member wants a post sent though its author's shard may lack cutoffs.
@@ -30,10 +32,14 @@ type caution struct {
 // hold is empty for a write that may go on.
 func (c caution) hold() api.Hold {
 	switch {
-	case c.Met.Number() > 0:
+	case c.Met.Number() > 0, c.Met.Until() > 0:
 		return api.ByPurge
-	case c.Copied || c.Met.IsCutoff(): // a post that was signed anew elsewhere shows that this folder is a copy
+	case c.Copied || c.Met.IsCutoff(): // by a note, an earlier release found that this folder is a copy
 		return api.ByCopy
+	case c.Lost:
+		return api.ByLoss
+	case c.Unsure:
+		return api.ByVersion
 	case c.Overtaken > 0:
 		return api.ByProfile
 	}
@@ -53,7 +59,7 @@ func (c caution) met(cutoff posting.ID, cameFirst bool) caution {
 // confirmed takes in the member's word, which comes after every cutoff that the device has heard of.
 func (c caution) confirmed(heard uint64, flagged bool) caution {
 	return caution{
-		Heard: max(c.Heard, heard, c.Met.Number()), Overruled: cmp.Or(c.Met, c.Overruled), Insists: c.Insists || flagged,
+		Heard: max(c.Heard, heard, c.Met.Number()), Insists: c.Insists || flagged,
 		Follows: c.Follows,
 	}
 }
@@ -66,7 +72,7 @@ func (c caution) overtakenBy(version uint64) caution {
 
 // madeElsewhere takes in that the network has the write, so that it was not cancelled.
 func (c caution) madeElsewhere() caution {
-	c.Copied = false
+	c.Copied, c.Lost = false, false
 	return c
 }
 

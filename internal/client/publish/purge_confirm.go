@@ -38,16 +38,23 @@ func (p *Publisher) Confirm(ctx context.Context, id string) (api.State, error) {
 	if err != nil {
 		return "", err
 	}
-	return j.awaitConfirmed(ctx)
+	if j.record.Kind == posting.Profile {
+		return j.awaitConfirmed(ctx)
+	}
+	return j.awaitCurrent(ctx)
 }
 
 // hold says why the job waits for its member, if it does.
 func (j *job) hold() api.Hold {
-	hold := j.caution.Load().hold()
-	if hold == "" && j.flagged.Load() {
+	switch hold := j.caution.Load().hold(); {
+	case hold != "":
+		return hold
+	case j.isAhead(j.record):
+		return api.ByClock
+	case j.flagged.Load():
 		return api.ByFlag
 	}
-	return hold
+	return ""
 }
 
 func (j *job) isHeld() bool { return j.caution.Load().hold() != "" }
@@ -56,6 +63,9 @@ func (j *job) confirm() error {
 	hold := j.hold()
 	if hold == "" {
 		return nil
+	}
+	if j.needsRepost() {
+		return j.unlessDropped(j.repost)
 	}
 	heard, seen := j.heard(j.record.Author), profile.MarksOf(j.Seen(j.record.Author).Fields())
 	return j.changeCaution(func(c caution) caution {
@@ -114,37 +124,17 @@ func (j *job) lookForAnswer() (final bool) {
 		return j.lookForEdit()
 	}
 	found, sure := j.Find(j.ctx, shard.Author(j.record.Author, shard.Posts), j.record.ID)
-	if found != nil && found.Kind == posting.Post && j.Sent && j.hold() == api.ByPurge {
-		found = cmp.Or(j.retract(), found)
-	}
 	switch isPost := j.record.Kind == posting.Post; {
+	case j.purgeIn(found) != nil:
+		j.Hear(found.Purge())
+		return j.caution.Load().Met == found.Purge().ID ||
+			j.changeCaution(func(c caution) caution { return c.met(found.Purge().ID, false) }) == nil
 	case found != nil && found.Kind == posting.Tombstone:
 		j.meet([]*posting.Record{found})
 		return j.changeCaution(func(caution) caution { return caution{} }) == nil
-	case found != nil && isPost && j.caution.Load().Copied:
+	case found != nil && isPost && (j.caution.Load().Copied || j.caution.Load().Lost):
 		return j.changeCaution(caution.madeElsewhere) == nil
 	}
 	j.unmade.CompareAndSwap(false, sure)
 	return sure && !j.Sent // a purge may yet list a post that has partly gone out
-}
-
-// retract is for a held post that shows, because a replica took it before it had the cutoff. The purge may have missed
-// it, and yet it may be the later of the two. So a copy is held in its place, and the tombstone returned, or else nil.
-func (j *job) retract() *posting.Record {
-	post := j.record
-	signer, signs := j.secretOf(post.Author)
-	if !signs {
-		return nil
-	}
-	tombstone, _ := signer.Tombstone(post.ID) // which is the author's
-	anew, err := signer.Like(post).Post(post.ID.Time().Add(time.Microsecond), post.Text)
-	if err != nil {
-		return nil
-	}
-	held := task{Record: anew.Raw, Accepted: j.Accepted, Caution: *j.caution.Load()}
-	if j.Store.Update(func(w store.Writer) error { return held.succeed(w, post.ID, anew) }) != nil {
-		return nil
-	}
-	j.wake(true)
-	return tombstone
 }

@@ -1,7 +1,9 @@
 package publish
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,9 +13,9 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// A purge cannot list the posts that are pending on other devices, so it leaves a cutoff among the author's recalls,
-// and lists the author's shard once more when the cutoff has settled. That shard takes no post which may be older than
-// a cutoff, and a post goes to its terms only once it is saved there. So it is held, or it is listed.
+// A purge cannot list the posts that are pending on other devices, so it leaves a cutoff among the author's recalls.
+// The author's shard then takes no post that the purge deletes, nor a pending one that may be older than the purge
+// whatever its date says. Its device holds such a post, since only the member can tell whether it is still wanted.
 
 // SaveCutoff returns once a cutoff is saved, or ctx ends. It keeps nothing in the outbox.
 func (p *Publisher) SaveCutoff(ctx context.Context, cutoff *posting.Record) error {
@@ -23,27 +25,41 @@ func (p *Publisher) SaveCutoff(ctx context.Context, cutoff *posting.Record) erro
 	if !j.runUntil(finishing) {
 		return j.ctx.Err()
 	}
-	p.hear(cutoff)
+	p.Hear(cutoff)
 	j.keepCheck()
 	return nil
 }
 
-// heeded returns what lets the author's replicas hold a record against their cutoffs, if it is a post.
-func (j *job) heeded(record *posting.Record) (unheard uint64, lifted []posting.ID) {
-	if record.Kind != posting.Post || j.subject.Kind != posting.Post {
-		return 0, nil
+// unheard returns the lowest number of a cutoff that holds a record back, or 0 unless that is a pending post.
+func (j *job) unheard(record *posting.Record) uint64 {
+	if record.Kind != posting.Post || j.subject.Kind != posting.Post || j.key == nil {
+		return 0
 	}
-	c := j.caution.Load()
-	if unheard = c.Heard + 1; c.Overruled.CutsOff(record.ID, unheard) {
-		lifted = []posting.ID{c.Overruled}
+	return j.caution.Load().Heard + 1
+}
+
+// purgeIn returns the purge by which a holder has deleted the job's pending post, if a record is such a tombstone.
+// The member has not deleted that very post, and it may be the later of the two, so it is held and not dropped.
+func (j *job) purgeIn(met *posting.Record) *posting.Record {
+	if met == nil || j.subject.Kind != posting.Post || !j.Sent || met.ID != j.subject.ID {
+		return nil
 	}
-	return unheard, slices.Concat(lifted, j.cancelledPurges, j.liftedFor(record.Author, record.ID, unheard))
+	return met.Purge()
+}
+
+// withPurge returns a report in which such a tombstone stands as its purge.
+func (j *job) withPurge(r report) report {
+	for _, met := range r.met {
+		if purge := j.purgeIn(met); purge != nil {
+			return report{err: errAgain, cutoff: purge}
+		}
+	}
+	return r
 }
 
 // cutoffAmong returns the one of the records that the author's replicas have shown that holds a post back, or nil.
 func (j *job) cutoffAmong(shown [][]byte, record *posting.Record) *posting.Record {
-	var write wire.Write
-	write.Unheard, write.Lifted = j.heeded(record)
+	write := wire.Write{Unheard: j.unheard(record)}
 	return write.CutoffAmong(shown, record, j.Verifier)
 }
 
@@ -53,16 +69,32 @@ func (j *job) age() time.Duration { return j.Clock.Elapsed() - j.submitted }
 // isWary reports whether a post must wait while its author's shard may lack another device's cutoff.
 func (j *job) isWary() bool {
 	missed := j.vigil.brokenAt(j.Clock.Elapsed())
-	return missed && !j.anchored && !j.caution.Load().Insists && j.Shared(j.record.Author)
+	return missed && !j.anchored && !j.caution.Load().Insists
 }
 
 // meetCutoff takes in one that stands against the job's post. The next attempt passes it, or waits for the member.
 func (j *job) meetCutoff(cutoff *posting.Record) {
+	j.Hear(cutoff)
 	// A cutoff that is there before the post's request has been answered comes before the post.
-	cameFirst := j.age() < patience || j.wasOnlineAfter(cutoff.ID)
+	inRequest, purges := j.age() < patience, cutoff.ID.Purges(j.record.ID)
+	if purges && j.record.IsSetRecord() { // a purge withdraws the sets too
+		j.dropWithdrawn()
+		return
+	}
+	if inRequest && purges && errors.Is(j.unlessDropped(j.repostIfUntold), errReposted) {
+		return
+	}
+	cameFirst := !purges && (inRequest || j.wasOnlineAfter(cutoff.ID))
 	// If the disk fails, the next attempt meets it again.
 	_ = j.changeCaution(func(c caution) caution { return c.met(cutoff.ID, cameFirst) })
-	j.hear(cutoff)
+}
+
+// repostIfUntold returns errReposted if it has. It needs the lock of fate.
+func (j *job) repostIfUntold() error {
+	if !j.untold {
+		return nil
+	}
+	return cmp.Or(j.repost(), errReposted)
 }
 
 // wasOnlineAfter reports whether the job's post was taken after a purge began, and has been in touch ever since.

@@ -1,13 +1,11 @@
 package publish
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/disk/metakey"
 	"github.com/murmur-search/murmur/internal/disk/store"
 )
 
@@ -17,8 +15,6 @@ type holding struct {
 	key shard.Key
 	// homes are those of the entries. A tombstone or a rename does not name the terms that it clears.
 	homes []shard.Shard
-	// written is the order of the time from which a post counts against purges, if its date will not do.
-	written uint64
 }
 
 // holdings returns those of the wanted entries, in the order of their IDs.
@@ -46,28 +42,7 @@ func (h holding) with(tx store.Reader, e *shard.Entry) holding {
 	if home := (shard.Shard{Home: e.Shard.Home}); !slices.Contains(h.homes, home) {
 		h.homes = append(h.homes, home)
 	}
-	if order := tx.Get(store.Meta, metakey.Backdated(e.Key())); len(order) == 8 {
-		h.written = max(h.written, binary.BigEndian.Uint64(order))
-	}
-	if e.IsAtAuthor() && e.Shard.IsHome() && e.Record.Kind == posting.Post {
-		h.written = max(h.written, afterCutoffsBeside(tx, e.Record))
-	}
 	return h
-}
-
-// afterCutoffsBeside returns the order of a time from which a post passes the cutoffs that were written beside it on
-// its side, or 0. Their purges have listed it, and have left it. One that was copied may be the other side's.
-func afterCutoffsBeside(tx store.Reader, post *posting.Record) (order uint64) {
-	recalls := shard.Author(post.Author, shard.Recalls).Home
-	first, last := shard.KeyAt(recalls, posting.ID{}), shard.KeyAt(recalls, shard.Top())
-	tx.Ascend(store.Postings, first[:], last[:], func(key, _ []byte) bool {
-		_, id := shard.SplitKey(key)
-		if id.CutsOff(post.ID, 1) && tx.Get(store.Meta, metakey.Backdated(shard.Key(key))) != nil {
-			order = max(order, id.Number()+uint64(posting.ClockSlack.Microseconds()))
-		}
-		return true
-	})
-	return order
 }
 
 // recordIn returns nil if the entry has gone.

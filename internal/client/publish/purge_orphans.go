@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -14,7 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/disk/store"
 )
 
-// Another device's delete waits for its post, which never comes if it was cancelled, held or signed anew here.
+// Another device's delete waits for its post, which never comes if it was cancelled or held here.
 // Only this peer knows that post's shards, so it looks for the recall and finishes the delete.
 // It reads all recalls, so as to name no post.
 
@@ -85,7 +84,7 @@ func (p *Publisher) heedRecalls(ctx context.Context, orphans []posting.ID) (sure
 	sure = true
 	for _, author := range p.Authors() {
 		unchecked := p.uncheckedPosts(author)
-		if !p.Shared(author) || len(unchecked) == 0 && !slices.ContainsFunc(orphans, func(id posting.ID) bool { return id.By(author) }) {
+		if len(unchecked) == 0 && !slices.ContainsFunc(orphans, func(id posting.ID) bool { return id.By(author) }) {
 			continue
 		}
 		recalls, whole := p.Recalls(ctx, author)
@@ -98,30 +97,9 @@ func (p *Publisher) heedRecalls(ctx context.Context, orphans []posting.ID) (sure
 				sure = sure && err == nil
 			}
 		}
-		sure = p.heedEarlyRecalls(ctx, author, orphans, recalls) == nil && sure
 		if p.deletePurged(ctx, author, unchecked, recalls) != nil || !whole || p.noteChecked(unchecked) != nil {
 			sure = false
 		}
 	}
 	return sure
-}
-
-// heedEarlyRecalls deletes the posts that have been signed anew, and whose first IDs another device cannot delete yet.
-func (p *Publisher) heedEarlyRecalls(
-	ctx context.Context, author posting.Key, orphans []posting.ID, recalls []*posting.Record,
-) (err error) {
-	signer, signs := p.secretOf(author)
-	for _, id := range orphans {
-		note := earlyRecallID(author, id)
-		isNoted := slices.ContainsFunc(recalls, func(r *posting.Record) bool { return r.ID == note })
-		if !signs || !isNoted || p.Current(id) == id {
-			continue
-		}
-		tombstone, failure := signer.Tombstone(id)
-		if failure == nil {
-			_, failure = p.deleteCurrent(ctx, tombstone)
-		}
-		err = cmp.Or(err, failure)
-	}
-	return err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/client/recheck"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -44,6 +45,9 @@ func (p *Publisher) mend(ctx context.Context, c *check, record *posting.Record, 
 	found = maps.Clone(found)
 	maps.DeleteFunc(found, func(i int, f recheck.Finding) bool { return f == recheck.Held && c.Plan.IsCard(i) })
 	lacking := recheck.ToMend(found, j.deletableElsewhere())
+	if len(lacking) == 0 && errors.Is(asked.err, errNoSuchPost) && c.Plan.IsLost(found) && j.askAboutLoss() {
+		return superseded
+	}
 	if len(lacking) == 0 {
 		return unmended
 	}
@@ -109,10 +113,19 @@ func (p *Publisher) hasTask(id posting.ID) (has bool) {
 	return has || err != nil
 }
 
+// deletableElsewhere reports whether another device may have deleted the record. Any folder may have been copied.
 func (j *job) deletableElsewhere() bool {
-	_, ours := j.secretOf(j.record.Author)
-	deletable := j.record.Kind == posting.Post || j.record.Kind == posting.Profile && !j.record.IsRemoval()
-	return deletable && (!ours || j.Shared(j.record.Author))
+	return j.record.Kind == posting.Post || j.record.Kind == posting.Profile && !j.record.IsRemoval()
+}
+
+// askAboutLoss holds a post that no shard has any more for its member, who alone knows whether it was deleted.
+func (j *job) askAboutLoss() (asked bool) {
+	if _, ours := j.secretOf(j.record.Author); !ours || j.record.Kind != posting.Post {
+		return false
+	}
+	defer j.wake(true)
+	t := task{Record: j.Record, Sent: true, Accepted: j.Verifier.Now().UnixMicro(), Caution: caution{Lost: true}}
+	return j.Store.Update(func(w store.Writer) error { return t.put(w, taskKey(j.record.ID, j.record.Sum)) }) == nil
 }
 
 // readmit returns an admission for a saved record, once a quorum of its author's replicas have nothing against it.

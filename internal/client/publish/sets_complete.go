@@ -1,10 +1,9 @@
 package publish
 
 import (
-	"cmp"
 	"context"
-	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,27 +39,19 @@ func (p *Publisher) Restore(ctx context.Context, in func(shard.Shard) bool) {
 		return in(e.Shard) && e.Record.Kind != posting.Claim && e.Shard.Content() != shard.Recalls
 	})
 	slices.Reverse(left) // the newest are the likeliest to be lacking
-	if p.completeAll(ctx, left, shard.TermsOf) {
-		p.restoreCutoffs(ctx, in)
-	}
+	var cutoffs sync.WaitGroup
+	defer cutoffs.Wait()
+	cutoffs.Go(func() { p.restoreCutoffs(ctx, in) })
+	p.completeAll(ctx, left, shard.TermsOf)
 }
 
-// restoreCutoffs comes after the posts, since a cutoff would shut out those that its purge has left.
-// A recall is not restored: it is only a part of a pending delete, which its device repeats or has cancelled.
+// restoreCutoffs leaves out the recalls: each is part of a pending delete, which its device repeats or has cancelled.
 func (p *Publisher) restoreCutoffs(ctx context.Context, in func(shard.Shard) bool) {
 	held, _ := p.holdings(func(e *shard.Entry) bool {
 		return in(e.Shard) && e.Shard.Content() == shard.Recalls && e.Shard.IsHome() && e.Record.ID.IsCutoff()
 	})
-	var cutoffs []*posting.Record
 	for _, h := range held {
-		if cutoff := store.Peek(p.Store, h.recordIn); cutoff != nil {
-			cutoffs = append(cutoffs, cutoff)
-		}
-	}
-	// The note of a cancel has no number, and so comes before its cutoff.
-	slices.SortStableFunc(cutoffs, func(a, b *posting.Record) int { return cmp.Compare(a.ID.Number(), b.ID.Number()) })
-	for _, cutoff := range cutoffs {
-		if !p.hasHandedOver(cutoff.Author) && async.Sleep(ctx, completePause) {
+		if cutoff := store.Peek(p.Store, h.recordIn); cutoff != nil && async.Sleep(ctx, completePause) {
 			j, end := p.errand(ctx, task{Record: cutoff.Raw}, cutoff)
 			j.runUntil(finishing)
 			end()
@@ -68,25 +59,10 @@ func (p *Publisher) restoreCutoffs(ctx context.Context, in func(shard.Shard) boo
 	}
 }
 
-// hasHandedOver reports whether some of an author's posts lie on other peers, which may have yet to restore them.
-func (p *Publisher) hasHandedOver(author posting.Key) bool {
-	home := shard.Author(author, shard.Posts).Home
-	first, last := shard.KeyAt(home, shard.Top().Next()), shard.KeyAt(home, posting.LastAt(math.MaxUint64))
-	return store.Peek(p.Store, func(tx store.Reader) (found bool) {
-		tx.Ascend(store.Postings, first[:], last[:], func(_, _ []byte) bool {
-			found = true
-			return false
-		})
-		return found
-	})
-}
-
-// completeAll reports false if ctx ends first.
-func (p *Publisher) completeAll(ctx context.Context, left []holding, terms termsOf) bool {
+func (p *Publisher) completeAll(ctx context.Context, left []holding, terms termsOf) {
 	for len(left) > 0 && ctx.Err() == nil {
 		_, left = p.completeEach(ctx, left, terms)
 	}
-	return len(left) == 0
 }
 
 // completeEach makes one try at each, from the next period on.
@@ -153,7 +129,7 @@ func (p *Publisher) completeVersion(ctx context.Context, h holding, record *post
 		return j.deliverCard(record) == nil
 	}
 	admission := j.admitStored(h, lacking)
-	return admission != nil && j.deliverStored(deliveries, admission, h.written)
+	return admission != nil && j.deliverStored(deliveries, admission)
 }
 
 // DeliverLent makes one try at writing a record that has a loan from some period to the terms that lack it.
@@ -166,30 +142,15 @@ func (p *Publisher) DeliverLent(ctx context.Context, record *posting.Record, per
 	defer end()
 	lend := wire.Lend{Record: record.Raw, Period: period, Lacking: lacking[0]}
 	if admission := j.borrow(j.ctx, record, lend); admission != nil {
-		j.deliverStored(deliveries, admission, 0)
+		j.deliverStored(deliveries, admission)
 	}
 }
 
-// deliverStored reports whether the record needs no other try. written is as in a holding.
-func (j *job) deliverStored(deliveries []*delivery, admission *wire.Admission, written uint64) (done bool) {
-	record := j.record
-	// A purge's number is no lower than its time, so when the post was written tells which purges it comes after.
-	made := posting.FirstAt(max(written, record.ID.Order())).Time()
-	if slices.ContainsFunc(deliveries, func(d *delivery) bool { return d.saved }) {
-		made = j.Verifier.Now() // it shows already, and only in its author's shard can the next purge find it
-	}
-	j.caution.Store(&caution{Heard: posting.OrderAt(made.Add(-posting.ClockSlack))})
-	t := &ticket{pass: admission.Pass()}
-	for j.deliverAll(deliveries[:1], record, t) != nil {
-		cutoff := j.cutoffAmong(deliveries[0].met, record)
-		if cutoff == nil {
-			return false
-		}
-		note, sure := j.FindToAdmit(j.ctx, shard.Author(record.Author, shard.Recalls), cutoff.ID.Cancelled(record.Author))
-		if note == nil {
-			return sure
-		}
-		j.cancelledPurges = append(j.cancelledPurges, cutoff.ID)
+// deliverStored reports whether the record needs no other try.
+func (j *job) deliverStored(deliveries []*delivery, admission *wire.Admission) (done bool) {
+	record, t := j.record, &ticket{pass: admission.Pass()}
+	if j.deliverAll(deliveries[:1], record, t) != nil {
+		return false
 	}
 	// A version that has reached the author's shard since the admission may be a later one.
 	isLater := func(raw []byte) bool {

@@ -20,7 +20,7 @@ func (j *job) runUntil(goal step) bool {
 		if j.ctx.Err() != nil && s != finishing {
 			return false
 		}
-		last = j.take(s, last)
+		last = j.withPurge(j.take(s, last))
 	}
 	return true
 }
@@ -38,8 +38,10 @@ func (j *job) take(s step, last report) (r report) {
 		r.err = j.commit()
 	case noting:
 		r.err = j.save()
-	case toAuthor, toTerms, toAll, toRecalls:
+	case opening, toAuthor, toTerms, toAll, toRecalls:
 		r = j.send(s)
+	case followingUp:
+		r.err = j.deleteLaterEdits()
 	case restoring:
 		j.restorePost()
 	case awaitingPost:
@@ -78,8 +80,8 @@ func (j *job) prepare() error {
 		return errNeedless
 	case j.mustWait(j.subject):
 		return errAgain
-	case j.needsEarlyRecall():
-		return j.recallEarly()
+	case j.subject.Kind == posting.Tombstone && !j.knowsTerms():
+		j.learnFoundPost()
 	case j.Edit != nil:
 		return j.readyProfile()
 	case j.subject.Kind == posting.Post && !j.retrying && !j.inOutbox.Load() && j.Slot.Number != noSlot:
@@ -94,12 +96,13 @@ func (j *job) mustWait(record *posting.Record) bool {
 		return true
 	}
 	// No replica would take a post that is dated ahead, and once admitted it could not simply be cancelled.
-	_, misdated := j.rightDate(&j.task, record)
-	ahead := !misdated && record.ID.Time().After(j.Verifier.Now().Add(FutureSlack))
-	return record.Kind == posting.Post && (ahead || j.Barred(record) != nil || j.namesUnsettledPost(record))
+	return record.Kind == posting.Post && (j.isAhead(record) || j.Barred(record) != nil)
 }
 
 func (j *job) commit() (err error) {
+	if post, seen := j.found.Peek(j.subject.ID); seen && post == nil && len(j.Former) > 0 {
+		j.found.Remove(j.subject.ID) // the network has the deleted post again
+	}
 	if !j.Sent || len(j.Former) != len(j.latest.Former) {
 		admitted, sent := j.Admitted, j.Sent
 		j.Admitted, j.Sent = admitted || j.subject.Kind != posting.Tombstone, true
@@ -124,8 +127,13 @@ func (j *job) send(s step) (r report) {
 		return report{err: j.deliverRecall()}
 	case s == toTerms:
 		return report{err: j.deliverAll(all[1:], record, j.ticket)}
+	case j.isDuty() && s == toAuthor:
+		return report{err: j.deliverAll(all[:1], record, j.ticket)}
 	case j.isDuty():
 		return report{err: j.deliverNewNamesFirst(all)}
+	case s == opening:
+		all = []*delivery{{term: all[0].term, opens: true}}
+		r.err = j.deliverAll(all, record, j.ticket)
 	case s == toAuthor:
 		r.err = j.deliverAll(all[:1], record, j.ticket)
 	default:
@@ -208,7 +216,7 @@ func (j *job) finish() (err error) {
 	defer func() { j.finished = err == nil }()
 	id := j.record.ID
 	if j.subject.Kind == posting.Tombstone && !j.isDuty() {
-		j.noteDeleted(id)
+		j.found.Add(id, nil)
 	}
 	j.Caution = *j.caution.Load()
 	j.mu.Lock()

@@ -49,10 +49,8 @@ type task struct {
 	// Caution is as it was last written. A job has the present one. PostCaution is that of an Unfinished post.
 	Caution     caution `cbor:"22,keyasint,omitzero"`
 	PostCaution caution `cbor:"23,keyasint,omitzero"`
-	// Dated says that the caller chose a post's date.
-	Dated bool `cbor:"24,keyasint,omitzero"`
-	// Replaces is the ID that a post had before it was signed anew, until the network has been told.
-	Replaces posting.ID `cbor:"25,keyasint,omitzero"`
+	// Asked says that a tombstone is one that its member has asked for by itself.
+	Asked bool `cbor:"40,keyasint,omitzero"`
 	// Recalled says that a tombstone may be among its author's recalls, from which nothing takes it back.
 	Recalled bool `cbor:"31,keyasint,omitzero"`
 	// Edit is set for a profile, unless it is a duty.

@@ -13,7 +13,6 @@ import (
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/metakey"
 	"github.com/murmur-search/murmur/internal/disk/store"
-	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // This file brings what earlier releases have stored up to date.
@@ -65,10 +64,11 @@ func (p *Publisher) deletePurged(
 		held[recall.ID] = true
 	}
 	for id, accepted := range posts {
-		asked := wire.Admit{Unheard: accepted, Lifted: p.liftedFor(author, id, accepted)}
 		covers := func(cutoff *posting.Record) bool {
 			// Such a cutoff's number is its time, and a second, one lower, says that its purge has ended.
-			return asked.Heeds(cutoff.ID, id) && held[posting.CutoffID(author, cutoff.ID.Order(), cutoff.ID.Number()-1)]
+			ended := held[posting.EarlierCutoffID(author, cutoff.ID.Order(), cutoff.ID.Number()-1)]
+			lifted, _ := store.Get(p.Store, store.Meta, append(keyOf(metakey.LiftedPrefix, author), cutoff.ID[:]...))
+			return ended && lifted == nil && cutoff.ID.CutsOff(id, accepted) // this peer's own purges were lifted
 		}
 		if !ok || !slices.ContainsFunc(recalls, covers) {
 			continue

@@ -21,14 +21,18 @@ func (j *job) maySend(record *posting.Record) bool {
 	if err != nil || !withdrawn {
 		return err == nil
 	}
+	j.dropWithdrawn()
+	return false
+}
+
+func (j *job) dropWithdrawn() {
 	_ = j.unlessDropped(func() error { // if the disk fails, the next try comes here again
 		err := j.Store.Update(func(w store.Writer) error {
-			return cmp.Or(w.Delete(store.Outbox, j.key), cancelledReceipt(record).put(w, record.ID))
+			return cmp.Or(w.Delete(store.Outbox, j.key), cancelledReceipt(j.record).put(w, j.record.ID))
 		})
 		if err == nil {
 			j.drop(errWithdrawn)
 		}
 		return err
 	})
-	return false
 }

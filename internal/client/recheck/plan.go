@@ -97,6 +97,16 @@ func ToMend(findings map[int]Finding, deletableElsewhere bool) (sites []int) {
 	return sites
 }
 
+// IsLost reports whether a look has found the record lacking at every site.
+func (p *Plan) IsLost(findings map[int]Finding) bool {
+	for i := range p.Sites {
+		if findings[i] != Lacking && !p.IsCard(i) {
+			return false
+		}
+	}
+	return true
+}
+
 // Answered reports whether a look has had any answer.
 func Answered(findings map[int]Finding) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(findings)), func(f Finding) bool { return f != Unanswered })

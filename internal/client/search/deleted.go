@@ -51,3 +51,17 @@ func (r *Reader) DeletedAt(
 		}
 	}
 }
+
+// PostsAt returns an author's posts of one second, and whether those are sure to be all.
+func (r *Reader) PostsAt(ctx context.Context, author posting.Key, at time.Time) (posts []*posting.Record, whole bool) {
+	start := at.Truncate(time.Second)
+	q := quest{low: posting.FirstAt(posting.OrderAt(start)), high: posting.LastAt(posting.OrderAt(start) + 999_999)}
+	for {
+		_, f := r.readAuthor(ctx, author, &q, false)
+		page, next := f.page(q)
+		if posts = append(posts, page...); next == nil || !f.sure() {
+			return posts, f.whole()
+		}
+		q.high = *next
+	}
+}

@@ -36,8 +36,7 @@ func (r *Reader) planFor(ctx context.Context, w *watch, search text.Search, me M
 }
 
 func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield func(api.Event, error) bool) error {
-	me, hasNewAlias := notingAliases(me)
-	search, err := parseSearch(request.Query, me)
+	search, err := parseSearch(request.Query)
 	if err != nil {
 		return err
 	}
@@ -50,7 +49,7 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 	changes := slices.ContainsFunc(search, canChange)
 	me, hasUnmuted := notingUnmutes(me)
 	isAnother := changesOfMe(search, me)
-	hasChanged := func() bool { return isAnother() || hasUnmuted() || hasNewAlias() }
+	hasChanged := func() bool { return isAnother() || hasUnmuted() }
 	bill, billForID := &readBill{vigil: v, expected: len(search)}, &readBill{vigil: v, expected: len(search)}
 	w := newWatch(r.Verifier.Now, r.postOf, func(q quest) finding {
 		if q.low == q.high { // a feed reads only that author's shard
@@ -80,13 +79,6 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 		w.resume(*request.Resume)
 	}
 	for r.ctx.Err() == nil {
-		if hasNewAlias() {
-			if search, err = parseSearch(request.Query, me); err != nil {
-				return err
-			}
-			p.sure = false
-			w.hear(reason{})
-		}
 		if now := r.Verifier.Now(); !p.sure || changes && now.Sub(plannedAt).Abs() >= lookBackEvery {
 			if p, err = r.planFor(ctx, w, search, me, p); err != nil {
 				return err
@@ -165,26 +157,6 @@ func changesOfMe(search text.Search, me Me) func() bool {
 		changed := key != last || err != nil
 		last = key
 		return changed
-	}
-}
-
-// notingAliases also returns a test of whether a label has another alias than when the query was last parsed, as when
-// the post that it names has been signed anew.
-func notingAliases(me Me) (_ Me, hasNewAlias func() bool) {
-	noting, aliases := me, map[string]string{}
-	if me.Alias != nil {
-		noting.Alias = func(label string) string {
-			aliases[label] = me.Alias(label)
-			return aliases[label]
-		}
-	}
-	return noting, func() bool {
-		for label, alias := range aliases {
-			if me.Alias(label) != alias {
-				return true
-			}
-		}
-		return false
 	}
 }
 

@@ -18,8 +18,6 @@ type Me struct {
 	Key func() (posting.Key, error)
 	// Hides reports whether an author is muted.
 	Hides func(posting.Key) bool
-	// Alias, if set, returns a label that means the same as one in a query.
-	Alias func(label string) string
 }
 
 // plan is a search whose authors have become keys.
@@ -35,8 +33,8 @@ type plan struct {
 	mentioned []posting.Key
 }
 
-func parseSearch(query string, me Me) (text.Search, error) {
-	search, err := text.ParseAliased(query, me.Alias)
+func parseSearch(query string) (text.Search, error) {
+	search, err := text.ParseSearch(query)
 	if err != nil {
 		return nil, api.Errorf(api.ErrInvalid, "%w", err)
 	}

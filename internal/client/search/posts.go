@@ -49,7 +49,7 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 	if err != nil {
 		return answer, err
 	}
-	search, err := parseSearch(request.Query, me)
+	search, err := parseSearch(request.Query)
 	if err != nil {
 		return answer, err
 	}

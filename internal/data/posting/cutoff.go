@@ -5,60 +5,92 @@ import (
 	"encoding/binary"
 )
 
-// A cutoff is an author's word to its own devices: hold back the posts that you took before you heard of this.
-// It is a tombstone whose ID has a label in place of a post's hash. A purge's has a number above all before it:
+// A cutoff is a tombstone among its author's recalls whose ID has a label in place of a post's hash.
+// That of a purge deletes every post that is dated before its until and has a lower epoch:
+//
+//	epoch (8) | hash of the author (12) | "swept", or "until" if the author chose the date | until (7)
+//
+// The first five releases left another kind, which deletes nothing and only holds back pending posts:
 //
 //	until (8), or 0 for any date | hash of the author (12) | "purge" | number (7)
 //
-// Another kind holds back the one post that has been signed anew with the right date:
+// A note has no effect on posts:
 //
-//	1 (8) | hash of the author (12) | "dated" | the end of the post's ID (7)
-const purgeLabel, redatedLabel = "purge", "dated"
+//	1 (8) | hash of the author (12) | "dated" | a hash (7)
+const sweptLabel, untilLabel, holdLabel, noteLabel = "swept", "until", "purge", "dated"
 
-// AnyDate is the until of a cutoff that holds back posts of all dates.
-const AnyDate = 0
-
-// CutoffID returns the ID of a purge's cutoff, for the posts below an order.
-func CutoffID(author Key, until, number uint64) ID {
-	id := postID(until, author, Sum{})
-	binary.BigEndian.PutUint64(id[24:], number)
-	copy(id[20:], purgeLabel)
+func cutoffID(author Key, order uint64, label string, value uint64) ID {
+	id := postID(order, author, Sum{})
+	binary.BigEndian.PutUint64(id[24:], value)
+	copy(id[20:], label)
 	return id
 }
 
-// Redated returns the ID of the cutoff which says that this post has been signed anew.
-func (id ID) Redated() ID {
-	binary.BigEndian.PutUint64(id[:], 1)
-	copy(id[20:], redatedLabel)
-	return id
+// PurgeID returns the ID of a purge of the posts below an order. chosen says that until is the author's own choice,
+// and not just the time of the purge.
+func PurgeID(author Key, epoch uint16, until uint64, chosen bool) ID {
+	if chosen {
+		return cutoffID(author, uint64(epoch), untilLabel, until)
+	}
+	return cutoffID(author, uint64(epoch), sweptLabel, until)
 }
 
-// NoteID returns the ID of a cutoff that holds back no post, and only shows that its author has signed a name.
+// EarlierCutoffID returns the ID that a purge of the first five releases left.
+func EarlierCutoffID(author Key, until, number uint64) ID {
+	return cutoffID(author, until, holdLabel, number)
+}
+
+// NoteID returns the ID of a cutoff that only shows that its author has signed a name.
 func NoteID(author Key, name []byte) ID {
-	id, sum := postID(0, author, Sum{}), sha256.Sum256(name)
-	copy(id[20:], sum[:])
-	return id.Redated()
+	sum := sha256.Sum256(name)
+	return cutoffID(author, 1, noteLabel, binary.BigEndian.Uint64(sum[4:]))
 }
-
-// Cancelled returns the ID of the note which says that the purge with this cutoff was cancelled.
-func (id ID) Cancelled(author Key) ID { return NoteID(author, append([]byte("cancelled "), id[:]...)) }
 
 func (id ID) label() string { return string(id[20:25]) }
 
-// IsCutoff reports whether a tombstone with this ID is a cutoff.
-func (id ID) IsCutoff() bool { return id.label() == purgeLabel || id.label() == redatedLabel }
+func (id ID) value() uint64 { return binary.BigEndian.Uint64(id[24:]) << 8 >> 8 }
 
-// Number is that of a purge's cutoff, and 0 for any other ID.
-func (id ID) Number() uint64 {
-	if id.label() != purgeLabel {
-		return 0
-	}
-	return binary.BigEndian.Uint64(id[24:]) << 8 >> 8
+// IsCutoff reports whether a tombstone with this ID is a cutoff.
+func (id ID) IsCutoff() bool {
+	return id.PurgeEpoch() > 0 || id.label() == holdLabel || id.IsNote()
 }
 
-// CutsOff reports whether this is the ID of a cutoff that holds back a post. unheard is the lowest number
-// that the post's device had not heard of when it took the post, or 0 if no cutoff applies.
+// IsNote reports whether this is the ID of a cutoff that has no effect on posts.
+func (id ID) IsNote() bool { return id.label() == noteLabel }
+
+// PurgeEpoch is the epoch that a purge begins, and 0 for any other ID.
+func (id ID) PurgeEpoch() uint16 {
+	if id.Order() > MaxEpoch || id.label() != sweptLabel && id.label() != untilLabel {
+		return 0
+	}
+	return uint16(id.Order())
+}
+
+// Until is the order of the first post that a purge spares, and 0 for any other ID.
+func (id ID) Until() uint64 {
+	if id.PurgeEpoch() == 0 {
+		return 0
+	}
+	return id.value()
+}
+
+// Purges reports whether this is the ID of a purge that deletes a post.
+func (id ID) Purges(post ID) bool {
+	return id.Author() == post.Author() && post.Order() < id.Until() && post.Epoch() < id.PurgeEpoch()
+}
+
+// Number orders the cutoffs that a pending post must have heard of, whatever its date says. It is about their time,
+// and 0 for any other ID.
+func (id ID) Number() uint64 {
+	if id.label() != holdLabel && id.label() != sweptLabel {
+		return 0
+	}
+	return id.value()
+}
+
+// CutsOff reports whether this is the ID of a cutoff that keeps a post out of its author's shard. unheard is the
+// lowest number that the post's device had not heard of when it took the post, or 0 if the post is not pending.
 func (id ID) CutsOff(post ID, unheard uint64) bool {
-	covers := id.Author() == post.Author() && (id.Order() == AnyDate || post.Order() < id.Order())
-	return unheard > 0 && (covers && id.Number() >= unheard || id == post.Redated())
+	spares := id.label() == holdLabel && id.Order() != 0 && post.Order() >= id.Order()
+	return id.Purges(post) || unheard > 0 && id.Number() >= unheard && id.Author() == post.Author() && !spares
 }

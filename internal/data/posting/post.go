@@ -3,6 +3,7 @@ package posting
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -62,6 +63,9 @@ func (s Signer) Post(at time.Time, text string) (*Record, error) {
 	f := postFields{textRules: TextRules, epoch: s.epoch, nonce: s.nonce(), payload: s.payload}
 	f.labels = []byte(strings.Join(s.labels, labelSeparator))
 	f.body = binary.BigEndian.AppendUint64(nil, OrderAt(at))
+	if s.saltKey() == nil { // an unpacked record goes with its pack, and so passes no purge
+		f.epoch = 0
+	}
 	salt := hmac.New(sha256.New, s.saltKey())
 	for _, part := range [][]byte{f.body, []byte(text), f.payload, f.labels} {
 		salt.Write(part)
@@ -114,16 +118,18 @@ func (f *postFields) sum(author Key) Sum {
 	sum := hashOf(f.inEarliestFormat(author)[signatureSize:])
 	if f.epoch != 0 {
 		sum = hashOf(binary.BigEndian.AppendUint16(sum[:], f.epoch))
-		binary.BigEndian.PutUint32(sum[8:], binary.BigEndian.Uint32(sum[:])^uint32(f.epoch))
+		subtle.XORBytes(sum[7:12], sum[:5], binary.BigEndian.AppendUint16(make([]byte, 3), f.epoch))
 	}
 	return sum
 }
 
 // Epoch is that of the post with this ID, so that a purge can be applied without the post. It is the exclusive or of
-// the first and the last four bytes of the post's hash, which leaves each of them random for those who use it alone.
-// One post in four million has an epoch by chance.
+// the first and the last five bytes of the post's hash, which leaves each of them random for those who use it alone.
+// One post in a billion has an epoch by chance, and only its author's own tombstone is sure to delete that.
 func (id ID) Epoch() uint16 {
-	if epoch := binary.BigEndian.Uint32(id[20:]) ^ binary.BigEndian.Uint32(id[28:]); epoch <= MaxEpoch {
+	var both [8]byte
+	subtle.XORBytes(both[3:], id[20:25], id[27:])
+	if epoch := binary.BigEndian.Uint64(both[:]); epoch <= MaxEpoch {
 		return uint16(epoch)
 	}
 	return 0

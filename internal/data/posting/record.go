@@ -32,7 +32,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"math"
 )
 
 // Kind is what a record is. It is the record's first byte in format 1; the high four bits there are the format.
@@ -93,6 +92,8 @@ type Record struct {
 	Nonce uint64
 	// permit is set in a claim that a delegate signed: the delegate's key, then the author's signature.
 	permit []byte
+	// trailerSize counts the bytes at the end of a tombstone that are not signed.
+	trailerSize int
 
 	Version     uint64
 	Username    string
@@ -136,8 +137,7 @@ func (r *Record) parseBody(format byte, body []byte) error {
 		return r.parseProfile(format, body)
 	case format > formatTwo:
 		return ErrMalformed
-	case r.Kind == Tombstone && len(body) == len(ID{}) && ID(body).By(r.Author) && ID(body).Order() <= math.MaxInt64:
-		r.ID = ID(body)
+	case r.Kind == Tombstone && r.parseTombstone(body):
 	case r.Kind == Claim && (len(body) == claimSize || len(body) == claimSize+1 && body[claimSize] == spareMark):
 		copy(r.ID[:], body)
 	case r.Kind == Card && r.parseCard(body):
@@ -203,7 +203,9 @@ func (r *Record) Unsigned() []byte {
 }
 
 // Signed returns the bytes that the author signed for a network.
-func (r *Record) Signed(network [16]byte) []byte { return signedBytes(network, r.Raw) }
+func (r *Record) Signed(network [16]byte) []byte {
+	return signedBytes(network, r.Raw[:len(r.Raw)-r.trailerSize])
+}
 
 func signedBytes(network [16]byte, raw []byte) []byte {
 	signed := make([]byte, 0, len(signedPrefix)+len(network)+len(raw)-signatureSize)
@@ -218,6 +220,8 @@ func (r *Record) Supersedes(other *Record) bool {
 		return r.Kind > other.Kind
 	case r.Kind == Profile:
 		return r.Fields().Covers(other.Fields()) && compareProfiles(r, other) > 0
+	case r.tombstoneRank() != other.tombstoneRank():
+		return r.tombstoneRank() > other.tombstoneRank()
 	default:
 		return bytes.Compare(r.Sum[:], other.Sum[:]) > 0
 	}

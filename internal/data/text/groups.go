@@ -47,7 +47,6 @@ func (a choice) or(b choice) choice {
 // The authors that a run names outside its groups are one list, since no post has two.
 type grouper struct {
 	pieces []piece
-	alias  func(label string) string
 	// tooMany says that some part had more than MaxAlternatives, and so has lost some.
 	tooMany bool
 	// blankSide says that an OR has a side that says nothing.
@@ -161,15 +160,10 @@ func (g *grouper) one(negated bool) choice {
 	return g.clause(p.typed, negated)
 }
 
-// clause has a post match by a label or by its alias, and so excludes both.
+// clause has a post match a link in any of its spellings.
 func (g *grouper) clause(typed string, negated bool) choice {
 	only := func(body string) choice {
 		return choice{{clauses: []string{clause{body: body, negated: negated}.String()}}}
-	}
-	if label, ok := asLabel(typed); ok && g.alias != nil {
-		if alias := g.alias(label); alias != label {
-			return g.join(only(typed), only(alias), !negated)
-		}
 	}
 	c := only(typed)
 	if !negated {

@@ -34,10 +34,7 @@ type Alternative struct {
 
 // ParseSearch parses queries joined by OR, AND, NOT and parentheses, with any number of from:KEY,
 // from:@name and from:me. Its errors are written for the person who typed it.
-func ParseSearch(s string) (Search, error) { return ParseAliased(s, nil) }
-
-// ParseAliased is ParseSearch, in which a label also stands for the one that alias, if set, returns for it.
-func ParseAliased(s string, alias func(label string) string) (Search, error) {
+func ParseSearch(s string) (Search, error) {
 	if len(s) > MaxQueryBytes+MaxAuthors*(authorBytes+len(" OR")) {
 		return nil, tooLong(len(s))
 	}
@@ -48,7 +45,7 @@ func ParseAliased(s string, alias func(label string) string) (Search, error) {
 	if err := checkPieces(pieces, len(s)); err != nil {
 		return nil, err
 	}
-	g := &grouper{pieces: pieces, alias: alias}
+	g := &grouper{pieces: pieces}
 	choices := g.all(false)
 	switch {
 	case g.tooMany:

@@ -70,12 +70,7 @@ const (
 	// LateTermsNoted says that those which an earlier release stored here have been listed so.
 	LatePrefix     = "late/"
 	LateTermsNoted = "replica/late-noted"
-
-	backdatedPrefix = "backdated/"
 )
-
-// Backdated has the order of the time at which the entry with a key was written, if that was noted.
-func Backdated(entry [40]byte) []byte { return append([]byte(backdatedPrefix), entry[:]...) }
 
 // A member's writes and searches. A key that ends in a slash is a prefix.
 const (
@@ -91,6 +86,7 @@ const (
 	KnownPrefix      = "known/"
 	RedatedPrefix    = "redated/"
 	LiftedPrefix     = "lifted/"
+	PurgedPrefix     = "purged/"
 	RequestPrefix    = "request/"
 	LastTime         = "last time"
 	FamiliarPrefix   = "familiar/"

@@ -47,15 +47,8 @@ type Admit struct {
 	// Anew says that it is no news that the author's shard holds the post.
 	Former *Admission `cbor:"7,keyasint,omitzero"`
 	Anew   bool       `cbor:"8,keyasint,omitzero"`
-	// Unheard, if set, asks for a cutoff that holds a post back. It is the lowest number that one may have.
+	// Unheard is set for a pending post. It is the lowest number of a cutoff that holds that back.
 	Unheard uint64 `cbor:"9,keyasint,omitzero"`
-	// Lifted are cutoffs to pass over: those of the device's own purges, and one that the member has overruled.
-	Lifted []posting.ID `cbor:"10,keyasint,omitzero"`
-}
-
-// Heeds reports whether an ID is that of a cutoff which stops the post that is asked about.
-func (a *Admit) Heeds(cutoff, post posting.ID) bool {
-	return cutoff.CutsOff(post, a.Unheard) && !slices.Contains(a.Lifted, cutoff)
 }
 
 // Subject parses the claim, or the record if there is none.
@@ -116,6 +109,8 @@ type Ruling struct {
 	Signature []byte  `cbor:"2,keyasint,omitzero"`
 	Other     []byte  `cbor:"3,keyasint,omitzero"`
 	Vacant    uint32  `cbor:"4,keyasint,omitzero"`
+	// Finished goes with SignedFree, and says that the author's shard holds a finished tombstone.
+	Finished bool `cbor:"5,keyasint,omitzero"`
 }
 
 // Admission proves that a record was let in.
@@ -197,9 +192,10 @@ type Write struct {
 	Hinted bool `cbor:"4,keyasint,omitzero"`
 	// Insists asks for the record to be stored in spite of a hand-over, because too few replicas have that to follow it.
 	Insists bool `cbor:"5,keyasint,omitzero"`
-	// Unheard and Lifted are as in an Admit, for a post at its author's shard.
-	Unheard uint64       `cbor:"6,keyasint,omitzero"`
-	Lifted  []posting.ID `cbor:"7,keyasint,omitzero"`
+	// Unheard is as in an Admit, for a post at its author's shard.
+	Unheard uint64 `cbor:"6,keyasint,omitzero"`
+	// Unfinished has a tombstone stored as such in its author's shard.
+	Unfinished bool `cbor:"7,keyasint,omitzero"`
 	// Wary asks a replica that may lack cutoffs to refuse such a post.
 	Wary bool `cbor:"8,keyasint,omitzero"`
 	// OffersPost goes with a tombstone to its author's shard. A replica that has neither answers Wanted, and is sent Post.
@@ -209,10 +205,9 @@ type Write struct {
 
 // CutoffAmong returns the one of a replica's records that holds the written post back, or nil.
 func (w *Write) CutoffAmong(others [][]byte, post *posting.Record, v *posting.Verifier) *posting.Record {
-	asked := Admit{Unheard: w.Unheard, Lifted: w.Lifted}
 	for _, raw := range others {
 		r, err := v.Open(raw)
-		if err == nil && r.Kind == posting.Tombstone && r.Author == post.Author && asked.Heeds(r.ID, post.ID) {
+		if err == nil && r.Kind == posting.Tombstone && r.Author == post.Author && r.ID.CutsOff(post.ID, w.Unheard) {
 			return r
 		}
 	}

@@ -42,9 +42,7 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, first func(store.Writ
 			if err := r.merge(w, &left[0], &m); err != nil {
 				return err
 			}
-			if tombstone, due := recalled(w, &left[0]); due {
-				left = append(left, tombstone)
-			}
+			left = append(left, recalled(w, &left[0])...)
 		}
 		if len(m.keys) > 0 {
 			logged = r.changes.begin(m.keys, bulk)
@@ -143,10 +141,7 @@ func (r *Replica) drop(items []reconcile.Item) error {
 	err := r.Store.Update(func(w store.Writer) error {
 		for _, item := range items {
 			if stored := shard.Value(w.Get(store.Postings, item.Key[:])); stored != nil && stored.Sum() == item.Sum {
-				err := cmp.Or(
-					w.Delete(store.Postings, item.Key[:]), sieve.Forget(w, item.Key), forgetBackdated(w, item.Key),
-				)
-				if err != nil {
+				if err := cmp.Or(w.Delete(store.Postings, item.Key[:]), sieve.Forget(w, item.Key)); err != nil {
 					return err
 				}
 			}

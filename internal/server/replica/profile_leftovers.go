@@ -13,7 +13,7 @@ import (
 
 // A rename leaves the whole new profile in the shards of the old names, and only the device that made it knows of these
 // leftovers. So that a removal from any device erases them, their first replica looks up the present version now and then.
-// It does the same for a recall, whose post may lie in a shard that its holders do not hold.
+// So does the first replica of a child of an author's shard with the author's recalls, which lie elsewhere.
 
 const (
 	// Each step is followed by leftoverPause. It looks up one record at most, and reads up to leftoverStep entries.
@@ -47,12 +47,13 @@ func (p *leftoverPass) step() (more bool) {
 	lookedUp := false
 	for _, e := range leftovers {
 		present, known := p.present[e.Record.Author]
-		if (!known || isRecall(&e)) && lookedUp {
+		if (!known || isInAuthorsChild(&e)) && lookedUp {
 			p.next, more = e.Key(), true
 			break
 		}
-		if isRecall(&e) {
-			lookedUp = p.seekRecalled(e.Record)
+		if isInAuthorsChild(&e) {
+			p.heedRecalls(e.Shard, e.Record.Author)
+			lookedUp = true
 			continue
 		}
 		if !known {
@@ -68,7 +69,7 @@ func (p *leftoverPass) step() (more bool) {
 	return more
 }
 
-// read returns the next leftovers that are ours to see to. Of a shard with no profiles or recalls it reads one entry.
+// read returns the next leftovers that are ours to see to. Of a shard with no profiles it reads one entry.
 func (p *leftoverPass) read() (leftovers []shard.Entry, more bool) {
 	_ = p.Store.View(func(tx store.Reader) error { // a failed store ends the pass
 		for range leftoverStep {
@@ -77,13 +78,13 @@ func (p *leftoverPass) read() (leftovers []shard.Entry, more bool) {
 			tx.Ascend(store.Postings, from[:], nil, func(key, value []byte) bool {
 				at, id := shard.SplitKey(key)
 				s, content := p.table.Load().at(at), shard.Value(value).Shard(at).Content()
-				hasNone := content != shard.People && content != shard.Recalls
-				if hasNone || id.Compare(shard.Top()) >= 0 || s == nil || s.Named.Rank(p.self) != 0 {
+				isOurs := id.Compare(shard.Top()) < 0 && s != nil && s.Named.Rank(p.self) == 0
+				if e, err := shard.Decode(key, bytes.Clone(value)); isOurs && err == nil && isLeftover(&e) {
+					leftovers = append(leftovers, e)
+				}
+				if !isOurs || content != shard.People {
 					p.next, more = shard.KeyAt(at+1, posting.ID{}), at != math.MaxUint64
 					return false
-				}
-				if e, err := shard.Decode(key, bytes.Clone(value)); err == nil && isLeftover(&e) {
-					leftovers = append(leftovers, e)
 				}
 				p.next, more = shard.KeyAt(at, id.Next()), true
 				return false
@@ -98,5 +99,6 @@ func (p *leftoverPass) read() (leftovers []shard.Entry, more bool) {
 }
 
 func isLeftover(e *shard.Entry) bool {
-	return isRecall(e) || e.Record != nil && e.Shard.Content() == shard.People && !e.Record.IsRemoval() && !e.IsAtOwnTerm()
+	return isInAuthorsChild(e) ||
+		e.Record != nil && e.Shard.Content() == shard.People && !e.Record.IsRemoval() && !e.IsAtOwnTerm()
 }

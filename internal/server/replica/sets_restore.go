@@ -2,13 +2,11 @@ package replica
 
 import (
 	"context"
-	"encoding/binary"
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/disk/metakey"
 	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
@@ -103,34 +101,4 @@ func (r *Replica) leadsTo(ctx context.Context, from, to shard.Shard, id posting.
 		return len(next) > 0
 	})
 	return slices.ContainsFunc(next, func(h shard.Handover) bool { return r.leadsTo(ctx, from.Child(h, order), to, id) })
-}
-
-// noteBackdated keeps the time at which a post is written on a side that has started over, unless its date will do.
-// If it has to be restored, it passes the purges that began over ClockSlack before. So that time is put late enough
-// for those that its writer had heard of. A cutoff's note says that it is of this side.
-func (r *Replica) noteBackdated(e shard.Entry, w *wire.Write) error {
-	ownCutoff := e.Record.ID.IsCutoff() && !r.visits.wentOnAlone.Load()
-	if e.Record.Kind != posting.Post && !ownCutoff || r.Overlay.Standing().StartedOver == 0 {
-		return nil
-	}
-	heard := w.Unheard
-	for _, cutoff := range w.Lifted {
-		heard = max(heard, cutoff.Number())
-	}
-	written := heard + uint64(posting.ClockSlack.Microseconds())
-	if !r.recent(e.Record.ID) {
-		written = max(written, posting.OrderAt(r.Clock.Now()))
-	}
-	if written <= e.Record.ID.Order() && !ownCutoff {
-		return nil
-	}
-	key, value := metakey.Backdated(e.Key()), binary.BigEndian.AppendUint64(nil, written)
-	return r.Store.Update(func(w store.Writer) error { return w.Put(store.Meta, key, value) })
-}
-
-func forgetBackdated(w store.Writer, entry shard.Key) error {
-	if key := metakey.Backdated(entry); w.Get(store.Meta, key) != nil {
-		return w.Delete(store.Meta, key)
-	}
-	return nil
 }

@@ -93,12 +93,7 @@ func (g *gate) ruleOnVersions(
 	free := freeIn(admit.Period)
 	switch {
 	case held != nil && record.Kind == posting.Tombstone:
-		// A post that was admitted earns its tombstone, so the rate never holds up its delete.
-		post := held.Raw
-		if held.Kind == posting.Tombstone {
-			post = g.r.Courier.Undelivered(record.ID)
-		}
-		return wire.Ruling{Verdict: wire.SignedFree, Signature: g.sign(free, record), Other: post}, nil
+		return g.ruleOnTombstone(record, held, free), nil
 	case recall != nil && record.Kind == posting.Tombstone:
 		return wire.Ruling{Verdict: wire.Recalled, Signature: g.sign(free, record)}, nil
 	case recall != nil:
@@ -113,11 +108,20 @@ func (g *gate) ruleOnVersions(
 	return g.ruleOnNew(record, admit, role.Partial || !sure), nil
 }
 
+// ruleOnTombstone is for one whose post was admitted, and so has earned it: the rate never holds up a delete.
+func (g *gate) ruleOnTombstone(tombstone, held *posting.Record, free wire.Admission) wire.Ruling {
+	ruling := wire.Ruling{Verdict: wire.SignedFree, Signature: g.sign(free, tombstone), Other: held.Raw}
+	if held.Kind == posting.Tombstone {
+		ruling.Other, ruling.Finished = g.r.Courier.Undelivered(tombstone.ID), !held.IsUnfinished()
+	}
+	return ruling
+}
+
 // ruleOnNew is for a record that no version in the author's shard settles.
 func (g *gate) ruleOnNew(record *posting.Record, admit *wire.Admit, inDoubt bool) wire.Ruling {
-	switch cutoff := g.cutoffFor(record, admit); {
+	switch cutoff := cutoffAmong(g.storedCutoffs(record), record, admit.Unheard); {
 	case cutoff != nil:
-		return wire.Ruling{Verdict: wire.Superseded, Other: cutoff}
+		return wire.Ruling{Verdict: wire.Superseded, Other: cutoff.Raw}
 	case inDoubt || g.r.awaitsRecordsOf(record.Author):
 		return wire.Ruling{Verdict: wire.Doubtful}
 	}

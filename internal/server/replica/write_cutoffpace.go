@@ -15,7 +15,7 @@ import (
 )
 
 // Cutoffs take no slot, so that an author's posts never hold up a purge. They have a pace of their own instead,
-// and a purge's has another than those of posts that were signed anew.
+// and a purge's has another than notes.
 type cutoffKind struct {
 	author  posting.Key
 	ofPurge bool
@@ -41,7 +41,7 @@ func (g *gate) maySignCutoff(ctx context.Context, cutoff *posting.Record) bool {
 	rules := g.r.Rules
 	perSecond := max(float64(rules.Rate)/rules.Period.Seconds(), network.DefaultRate/network.DefaultPeriod.Seconds())
 	pace := rate.NewLimiter(rate.Limit(perSecond), max(rules.Rate, network.DefaultRate))
-	if known, ok, _ := g.cutoffPaces.PeekOrAdd(cutoffKind{cutoff.Author, cutoff.ID.Number() > 0}, pace); ok {
+	if known, ok, _ := g.cutoffPaces.PeekOrAdd(cutoffKind{cutoff.Author, !cutoff.ID.IsNote()}, pace); ok {
 		pace = known
 	}
 	return pace.Allow()

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -11,38 +10,60 @@ import (
 	"github.com/murmur-search/murmur/internal/server/summons"
 )
 
-// cutoffFor returns the last of the author's cutoffs that hold a post back, or nil.
-func (g *gate) cutoffFor(post *posting.Record, admit *wire.Admit) (cutoff []byte) {
-	if post.Kind != posting.Post || admit.Unheard == 0 {
+// storedCutoffs returns those of this store that may concern a record, if it is a post.
+func (g *gate) storedCutoffs(post *posting.Record) []*posting.Record {
+	if post.Kind != posting.Post {
 		return nil
 	}
-	var number uint64
-	consider := func(id posting.ID, v shard.Value) bool {
-		if admit.Heeds(id, post.ID) && id.Number() >= number {
-			cutoff, number = bytes.Clone(v.Record()), id.Number()
-		}
-		return true
-	}
-	recalls := shard.Author(post.Author, shard.Recalls).Home
 	// The writer could not verify one that is dated ahead.
 	present := posting.LastAt(posting.OrderAt(g.r.Clock.Now().Add(posting.ClockSlack)))
-	_ = g.r.Store.View(func(tx store.Reader) error { // a failed store has already cost the replica its lease
-		ascend(tx, recalls, posting.ID{}, post.ID.Redated(), consider)
-		ascend(tx, recalls, post.ID, present, consider)
-		return nil
+	return store.Peek(g.r.Store, func(tx store.Reader) []*posting.Record { // a failed store holds no lease
+		return append(purgesIn(tx, post.Author), cutoffsIn(tx, post.Author, post.ID, present)...)
 	})
+}
+
+// purgesIn returns an author's purges, among the other cutoffs of the lowest orders.
+func purgesIn(tx store.Reader, author posting.Key) []*posting.Record {
+	return cutoffsIn(tx, author, posting.ID{}, posting.LastAt(posting.MaxEpoch))
+}
+
+func cutoffsIn(tx store.Reader, author posting.Key, low, high posting.ID) (cutoffs []*posting.Record) {
+	ascend(tx, shard.Author(author, shard.Recalls).Home, low, high, func(id posting.ID, v shard.Value) bool {
+		if id.Until() == 0 && id.Number() == 0 {
+			return true
+		}
+		if cutoff, err := posting.Parse(v.Record()); err == nil {
+			cutoffs = append(cutoffs, cutoff)
+		}
+		return true
+	})
+	return cutoffs
+}
+
+// cutoffAmong returns the record that keeps a post out, or nil. A purge of the post comes first, and then the latest.
+func cutoffAmong(recalls []*posting.Record, post *posting.Record, unheard uint64) (cutoff *posting.Record) {
+	weight := func(id posting.ID) uint64 {
+		if id.Purges(post.ID) {
+			return 1<<63 | uint64(id.PurgeEpoch())
+		}
+		return id.Number()
+	}
+	for _, r := range recalls {
+		if r.ID.CutsOff(post.ID, unheard) && (cutoff == nil || weight(r.ID) > weight(cutoff.ID)) {
+			cutoff = r
+		}
+	}
 	return cutoff
 }
 
 // holdBack refuses a post that comes to its author's shard after a cutoff, however long ago its device has asked.
 // A replica that two fellows compel may refuse only with the cutoff in hand.
 func (g *gate) holdBack(ctx context.Context, e *shard.Entry, w *wire.Write) (refusal wire.Written, refused bool) {
-	if w.Unheard == 0 || !e.IsAtAuthor() {
+	if e.Record.Kind != posting.Post || !e.IsAtAuthor() {
 		return refusal, false
 	}
-	post, asked, role := e.Record, &wire.Admit{Unheard: w.Unheard, Lifted: w.Lifted}, g.r.RoleAt(e.Shard.Position())
-	compelled := summons.Compelled(ctx) != nil
-	cutoff, whole := g.cutoffFor(post, asked), !role.Partial || compelled
+	post, role, compelled := e.Record, g.r.RoleAt(e.Shard.Position()), summons.Compelled(ctx) != nil
+	cutoff, whole := cutoffAmong(g.storedCutoffs(post), post, w.Unheard), !role.Partial || compelled
 	// A purge waits long enough to list a recent post. For an older one, recalls that may be lacking are read.
 	if cutoff == nil && !compelled && !g.r.recent(post.ID) && (!e.Shard.IsHome() || !role.Reads) {
 		if g.checkAdmission(ctx, *e, &w.Pass) != nil { // or anyone could set it reading
@@ -50,14 +71,14 @@ func (g *gate) holdBack(ctx context.Context, e *shard.Entry, w *wire.Write) (ref
 		}
 		var recalls []*posting.Record
 		recalls, whole = g.r.Recalls(ctx, post.Author)
-		for _, recall := range recalls {
-			if asked.Heeds(recall.ID, post.ID) {
-				cutoff = recall.Raw
-			}
-		}
+		cutoff = cutoffAmong(recalls, post, w.Unheard)
 	}
 	if cutoff != nil {
-		refusal.Others = [][]byte{cutoff}
+		refusal.Others = [][]byte{cutoff.Raw}
+	}
+	// A purged post may show under some of its terms, as when it is being restored. So it is deleted as it comes.
+	if cutoff != nil && cutoff.ID.Purges(post.ID) && g.checkAdmission(ctx, *e, &w.Pass) == nil {
+		_ = g.r.keep(append(tombstonesDue(*e, []*posting.Record{cutoff}), *e), false) // it is refused all the same
 	}
 	if refused = cutoff != nil || w.Wary && !whole; refused {
 		g.admitted.Remove(wire.RefOf(post.ID, post.Sum)) // or an offer would get it in

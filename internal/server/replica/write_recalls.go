@@ -2,33 +2,62 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/store"
 )
 
-// A post can pass its recall by, as in a cut. Whichever holder of the author's shard comes to have both
-// puts the tombstone in the post's place, and so takes on the duty of the delete.
+// A post can pass its recall or a purge by, as in a cut. Whichever holder of the author's shard comes to have both
+// puts a tombstone in the post's place, and so takes on the duty of the delete.
 
-func isRecall(e *shard.Entry) bool {
-	return e.Record != nil && e.Shard.Content() == shard.Recalls && !e.Record.ID.IsCutoff()
+// recalled returns the tombstones that are due in an author's shard, now that an entry is stored.
+func recalled(tx store.Reader, e *shard.Entry) []shard.Entry {
+	if !e.IsAtAuthor() {
+		return nil
+	}
+	author, id := e.Record.Author, e.Record.ID
+	posts := shard.Author(author, shard.Posts)
+	switch {
+	case e.Record.Kind == posting.Post:
+		recalls := purgesIn(tx, author)
+		if recall := recordIn(tx, shard.Author(author, shard.Recalls), id); recall != nil {
+			recalls = append(recalls, recall)
+		}
+		return tombstonesDue(*e, recalls)
+	case e.Shard.Content() != shard.Recalls:
+		return nil
+	case id.Until() > 0:
+		return tombstonesDueIn(tx, posts, posting.ID{}, posting.FirstAt(id.Until()), e.Record)
+	}
+	return tombstonesDueIn(tx, posts, id, id, e.Record)
 }
 
-// recalled returns the tombstone that is due among its author's posts, now that an entry is stored.
-func recalled(tx store.Reader, e *shard.Entry) (tombstone shard.Entry, due bool) {
-	if !e.IsAtAuthor() || e.Record.Kind != posting.Post && !isRecall(e) {
-		return tombstone, false
+// tombstonesDue returns those that some recalls and purges have for a post in its author's shard.
+func tombstonesDue(post shard.Entry, recalls []*posting.Record) (due []shard.Entry) {
+	for _, recall := range recalls {
+		tombstone := cmp.Or(recall.TombstoneFor(post.Record.ID), recall)
+		if tombstone.ID == post.Record.ID && deletes(tombstone, post.Record) {
+			due = append(due, shard.Entry{Shard: post.Shard, Record: tombstone.Unfinished()})
+		}
 	}
-	posts, recalls := e.Shard, shard.Author(e.Record.Author, shard.Recalls)
-	if isRecall(e) {
-		posts, recalls = shard.Author(e.Record.Author, shard.Posts), e.Shard
-	}
-	recall := recordIn(tx, recalls, e.Record.ID)
-	if recall == nil {
-		return tombstone, false
-	}
-	return shard.Entry{Shard: posts, Record: recall}, deletes(recall, recordIn(tx, posts, e.Record.ID))
+	return due
+}
+
+// tombstonesDueIn is tombstonesDue for the posts that are stored in a shard between two IDs.
+func tombstonesDueIn(
+	tx store.Reader, s shard.Shard, low, high posting.ID, recalls ...*posting.Record,
+) (due []shard.Entry) {
+	descendShard(tx, s, low, high, func(_ posting.ID, v shard.Value) bool {
+		if raw := v.Record(); len(raw) > 0 && posting.KindOf(raw) == posting.Post {
+			if post, err := posting.Parse(raw); err == nil {
+				due = append(due, tombstonesDue(shard.Entry{Shard: s, Record: post}, recalls)...)
+			}
+		}
+		return true
+	})
+	return due
 }
 
 func deletes(recall, post *posting.Record) bool {
@@ -42,13 +71,17 @@ func recordIn(tx store.Reader, s shard.Shard, id posting.ID) *posting.Record {
 	return e.Record
 }
 
-// seekRecalled looks for a recall's post where the author's shard has handed it over, or beside the recall.
-// It reports whether it has asked the network.
-func (r *Replica) seekRecalled(recall *posting.Record) (asked bool) {
-	home := shard.Author(recall.Author, shard.Posts)
-	if post, _ := r.gate.authorsVersion(r.ctx, recall, shard.Posts); deletes(recall, post) {
-		both := []shard.Entry{{Shard: home, Record: recall}, {Shard: home, Record: post}}
-		_ = r.keep(both, false) // or else the next pass does
+// isInAuthorsChild reports whether an entry lies where its author's shard has handed it over, away from the recalls.
+func isInAuthorsChild(e *shard.Entry) bool {
+	return e.IsAtAuthor() && e.Shard.Content() == shard.Posts && !e.Shard.IsHome()
+}
+
+// heedRecalls reads an author's recalls from the network, and applies them to such a child.
+func (r *Replica) heedRecalls(child shard.Shard, author posting.Key) {
+	if recalls, _ := r.Recalls(r.ctx, author); len(recalls) > 0 {
+		due := store.Peek(r.Store, func(tx store.Reader) []shard.Entry {
+			return tombstonesDueIn(tx, child, posting.ID{}, shard.Top(), recalls...)
+		})
+		_ = r.keep(due, false) // or else the next pass does
 	}
-	return len(r.handoversAt(home, recall.ID.Order())) > 0
 }

@@ -186,15 +186,15 @@ func (r *Replica) write(ctx context.Context, w *wire.Write, record *posting.Reco
 		}
 		return wire.Written{}, err
 	}
-	if err := r.noteBackdated(entry, w); err != nil {
-		return wire.Written{}, err
-	}
 	if entry.IsAtAuthor() {
 		if r.lacksPostOf(&entry) {
 			if w.OffersPost && summons.Compelled(ctx) == nil { // a jury would take that for an excuse
 				return wire.Written{Outcome: wire.Wanted}, nil
 			}
 			r.inheritWithWrite(ctx, &entry, w.Post)
+		}
+		if w.Unfinished {
+			entry.Record = record.Unfinished()
 		}
 		written, err := r.swap(entry)
 		return r.withUncleared(written, entry), err

@@ -55,7 +55,7 @@ async function take({ label, verb, act }, identity) {
 
 const goneNote = (deleted) => (deleted > 0 ? `${count(deleted, "post")}, gone from every search within 10 s.` : "No post was left to delete.");
 
-const questionNote = "Some posts of other devices may be newer, and are still public. Decide on them under “pending”.";
+const questionNote = "Your peer was offline, so the posts are still public. Confirm or cancel this under “pending”.";
 
 async function purge(line, body) {
   let receipt = await call("POST", "/v1/purges", { body });

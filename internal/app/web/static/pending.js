@@ -10,7 +10,6 @@ import { editButton } from "./profile.js";
 
 const kinds = { post: "Post", delete: "Delete", profile: "Profile", purge: "Deletes" };
 const waits = {
-  confirmation: "waits for a held post that it names",
   network: "waits for the network",
   rate: "waits for its turn under the posting rate",
   post: "waits for the post to arrive from another device",
@@ -20,7 +19,10 @@ const holds = {
   copy: "is held, since it is from before a restore or a restart and may have been cancelled since",
   purge: "is held, since all posts were deleted and this one may be from before that",
   flag: "waits until the network can tell whether all posts were deleted meanwhile",
-  posts: "is held, since those are from other devices and may be newer than your request",
+  offline: "is held, since it did not reach the network; confirming it also deletes the posts that were made since",
+  clock: "is held, since this device’s clock was fast and has dated it ahead",
+  lost: "is held, since the network has lost it, perhaps along with a delete of it",
+  version: "is held, since the post may be a later edit of one that you deleted",
   profile: "is held, since another device has changed the same field, or removed the profile",
 };
 const confirmations = { post: "Publish", delete: "Delete", profile: "Save", purge: "Delete" };
@@ -54,20 +56,9 @@ function row(write) {
   return element("li", { tabindex: -1 },
     element("span", { class: "about" },
       element("span", { class: "text", dir: "auto" }, describe(write)),
-      element("span", { class: "detail" }, `${kinds[kind]} by ${as || fingerprint(key)}, ${moment.format(new Date(since))}; ${holds[held] ?? waits[waiting]}`),
-      ...(write.undecided ?? []).slice(-undecidedShown).map(undecidedPost)),
+      element("span", { class: "detail" }, `${kinds[kind]} by ${as || fingerprint(key)}, ${moment.format(new Date(since))}; ${holds[held] ?? waits[waiting]}`)),
     ...(held ? [button(confirmations[kind], unlessDoubled(() => confirm(write)))] : []),
     write.cancellable ? button("Cancel", unlessDoubled(() => cancel(write))) : element("span", { class: "detail" }, "Already sent"));
-}
-
-const undecidedShown = 20;
-
-function undecidedPost(id) {
-  const line = element("span", { class: "detail", dir: "auto" }, id);
-  call("GET", `/v1/posts/${id}/content`).then(({ results: [post] }) => {
-    if (post) setText(line, `${moment.format(new Date(post.time))}: ${post.text}`);
-  }, () => {}); // the id must do
-  return line;
 }
 
 async function confirm({ id }) {
@@ -82,8 +73,7 @@ async function confirm({ id }) {
 
 const isRemoval = ({ profile, sets }) => !profile.username && sets?.includes("username");
 
-function describe({ id, kind, text, profile, sets, import: name, undecided }) {
-  if (undecided) return `${count(undecided.length, "post")} still public`;
+function describe({ id, kind, text, profile, sets, import: name }) {
   if (kind === "purge") return name ? `The posts of the import “${name}”` : "All posts";
   if (profile && isRemoval({ profile, sets })) return "No profile";
   if (profile) return [profile.username && `@${profile.username}`, profile.display_name, profile.bio].filter(Boolean).join(" · ");
