@@ -17,15 +17,16 @@ func minute(n int) uint64 { return uint64((time.Duration(n) * time.Minute).Micro
 
 func postAt(n int) posting.ID { return posting.FirstAt(minute(n)) }
 
-// describe gives an order's stage, and what it makes of each post: x takes it, ? asks and . spares it.
+// describe gives an order's stage, and what it makes of each post: x takes it and . spares it.
 func describe(o purgeOrder) string {
-	stage := []string{"unconfirmed", "running", "ended", "cancelled", "asking"}[o.Stage]
+	stage := []string{"unconfirmed", "running", "ended", "cancelled", "offline"}[o.Stage]
 	if o.Stage != running {
 		return fmt.Sprintf("%s, a repeat %s", stage, []string{"polls", "confirms", "renews"}[o.repeated()])
 	}
 	var own, others []byte
+	sign := map[bool]byte{false: '.', true: 'x'}
 	for at := 5; at < 50; at += 10 {
-		own, others = append(own, ".?x"[o.judge(postAt(at), true)]), append(others, ".?x"[o.judge(postAt(at), false)])
+		own, others = append(own, sign[o.takes(postAt(at), true)]), append(others, sign[o.takes(postAt(at), false)])
 	}
 	return fmt.Sprintf("own %s others %s", own, others)
 }
@@ -39,23 +40,21 @@ func ordered(request api.Purge, stamp, past, own int) event {
 	}
 }
 
-func reachedAt(now int, newest ...posting.ID) event {
-	return func(o purgeOrder) purgeOrder { return o.reached(survey{now: minute(now), newest: newest}) }
+func begun(at int, listed ...posting.ID) event {
+	return func(o purgeOrder) purgeOrder { return o.begun(minute(at), listed) }
 }
 
-func reachedAtOnce(now int, newest ...posting.ID) event {
-	return func(o purgeOrder) purgeOrder { return o.reachedAtOnce(survey{now: minute(now), newest: newest}) }
+func givenAnew(now int) event {
+	return func(o purgeOrder) purgeOrder { return o.givenAt(ordering{stamp: minute(now), past: minute(now)}) }
 }
 
-func told(now int) event {
-	return func(o purgeOrder) purgeOrder { return o.told(postAt(now).Time()) }
-}
+func stored(old purgeOrder) event { return func(purgeOrder) purgeOrder { return old.upgraded(0) } }
 
-func done(undecided ...posting.ID) event {
-	return func(o purgeOrder) purgeOrder { return o.done(undecided) }
+// fifth returns an order of minute 20 as the fifth release stored it.
+func fifth(stage purgeStage, reached int) purgeOrder {
+	cutoff := posting.EarlierCutoffID(posting.Key{}, 0, minute(reached))
+	return purgeOrder{Stage: stage, Until: minute(20), Own: minute(20), Spares: minute(reached), Cutoff: cutoff}
 }
-
-func stored(old purgeOrder) event { return func(purgeOrder) purgeOrder { return old.upgraded() } }
 
 func TestPurgeTranscripts(t *testing.T) {
 	all, leave := api.Purge{All: true}, api.Purge{All: true, Leave: true}
@@ -64,58 +63,57 @@ func TestPurgeTranscripts(t *testing.T) {
 		want  string
 	}{
 		"online, with a post that is dated ahead": {
-			{ordered(all, 20, 20, 15), "own xx... others xx???"},
-			{reachedAtOnce(20, postAt(35), postAt(15)), "own xx.x. others xx.x."},
-			{done(), "ended, a repeat polls"},
+			{ordered(all, 20, 20, 15), "own xx... others xx..."},
+			{begun(20, postAt(35), postAt(15)), "own xx.x. others xx.x."},
+			{purgeOrder.done, "ended, a repeat polls"},
 		},
 		"offline with a fast clock": {
-			{ordered(all, 30, 10, 25), "own xxx.. others x????"},
-			{reachedAt(20), "own xxx.. others x?..."},
-			{done(postAt(15)), "asking, a repeat polls"},
-			{purgeOrder.resumed, "asking, a repeat polls"},
-			{purgeOrder.copied, "asking, a repeat polls"},
+			{ordered(all, 40, 10, 25), "own xxxx. others x...."},
+			{purgeOrder.heldOffline, "offline, a repeat polls"},
+			{purgeOrder.resumed, "offline, a repeat polls"},
+			{purgeOrder.copied, "offline, a repeat polls"},
+			{givenAnew(30), "own xxx.. others xxx.."},
+		},
+		"a restart before it has begun": {
+			{ordered(all, 20, 20, 15), "own xx... others xx..."},
+			{purgeOrder.resumed, "offline, a repeat polls"},
 			{purgeOrder.cancelled, "cancelled, a repeat polls"},
 		},
-		"offline on a machine that has been stopped": {
-			{ordered(all, 10, 10, 5), "own x.... others x????"},
-			{reachedAt(30, postAt(35)), "own x.... others x???."},
-			{done(postAt(35), postAt(15)), "asking, a repeat polls"},
-			{purgeOrder.confirmed, "own .x.x. others .x.x."},
-			{done(), "ended, a repeat polls"},
-		},
-		"offline with a slow clock": {
-			{ordered(all, 1, 10, 25), "own xxx.. others x????"},
-		},
-		"the network's clocks go back": {
-			{ordered(all, 30, 30, 25), "own xxx.. others xxx??"},
-			{reachedAtOnce(30), "own xxx.. others xxx.."},
-			{told(31), "own xxx.. others xxx.."},
-			{told(10), "own xxx.. others ???.."},
+		"on a machine that has been stopped": {
+			{ordered(all, 10, 10, 5), "own x.... others x...."},
+			{begun(30), "own xxx.. others xxx.."},
 		},
 		"with a date of the member's own": {
 			{ordered(api.Purge{All: true, Until: postAt(20).Time()}, 40, 40, 15), "own xx... others xx..."},
-			{reachedAt(41, postAt(35)), "own xx... others xx..."},
-			{done(), "ended, a repeat renews"},
+			{begun(40, postAt(35)), "own xx... others xx..."},
+			{purgeOrder.done, "ended, a repeat renews"},
 		},
 		"in a copy of the folder": {
-			{ordered(all, 40, 10, 5), "own xxxx. others x????"},
+			{ordered(all, 20, 20, 5), "own xx... others xx..."},
+			{begun(20), "own xx... others xx..."},
 			{purgeOrder.copied, "unconfirmed, a repeat confirms"},
-			{purgeOrder.confirmed, "own xxxx. others x????"},
+			{purgeOrder.confirmed, "own xx... others xx..."},
 		},
 		"a leaving across a restart": {
 			{ordered(leave, 20, 20, 15), "own xxxxx others xxxxx"},
-			{purgeOrder.resumed, "own xx... others xx???"},
-			{done(postAt(25)), "unconfirmed, a repeat confirms"},
+			{begun(20), "own xxxxx others xxxxx"},
+			{purgeOrder.resumed, "own xx... others xx..."},
+			{purgeOrder.done, "unconfirmed, a repeat confirms"},
 			{purgeOrder.confirmed, "own xxxxx others xxxxx"},
-			{done(), "ended, a repeat polls"},
+			{purgeOrder.done, "ended, a repeat polls"},
 		},
+		"an order of the fifth release that had reached the network at once": {
+			{stored(fifth(running, 20)), "own xx... others xx..."},
+		},
+		"one that had reached it later": {{stored(fifth(running, 40)), "offline, a repeat polls"}},
+		"one that had a question":       {{stored(fifth(offline, 40)), "offline, a repeat polls"}},
 		"an old order with a date": {
 			{stored(purgeOrder{Stage: running, Until: minute(20), Own: minute(30)}), "own xxx.. others xx..."},
 		},
 		"an old order without one": {
 			{
 				stored(purgeOrder{Stage: running, Until: endless, Doubt: &clock.Moment{Floor: int64(minute(10))}}),
-				"own xxxxx others x????",
+				"offline, a repeat polls",
 			},
 		},
 	} {
@@ -129,16 +127,16 @@ func TestPurgeTranscripts(t *testing.T) {
 }
 
 func TestPurgeSteps(t *testing.T) {
-	names := []string{"survey", "early", "cutoff", "sweep", "saved", "own"}
-	reached := purgeOrder{Spares: endless}.reached(survey{now: 1})
-	settled := reached
+	names := []string{"check", "begin", "sweep", "number", "record", "saved", "own"}
+	recorded := purgeOrder{Begun: true, Limit: endless}.recorded(0, 1)
+	settled := recorded
 	settled.Settled = true
 	// A step with a ! fails.
 	for want, order := range map[string]purgeOrder{
-		"survey! early! +2s survey! early +2s survey":           {},
-		"cutoff! +2s cutoff +10s sweep! +2s sweep own! +2s own": reached,
-		"cutoff sweep own":     settled,
-		"sweep own":            {Answered: true},
+		"begin! +2s begin":        {},
+		"sweep! +2s sweep number": {Begun: true},
+		"record! +2s record +10s sweep! +2s sweep own! +2s own": recorded,
+		"record sweep own":     settled,
 		"saved! +2s saved own": {Import: "old"},
 	} {
 		var got []string
@@ -155,14 +153,5 @@ func TestPurgeSteps(t *testing.T) {
 		if strings.Join(got, " ") != want {
 			t.Errorf("%v, want %s", got, want)
 		}
-	}
-}
-
-func TestACutoffIsNumberedAboveTheLastWhateverTheTime(t *testing.T) {
-	last := minute(50)
-	cutoff := purgeOrder{Spares: endless}.reached(survey{now: minute(10), number: last}).Cutoff
-	post := posting.CutoffID(posting.Key{}, minute(99), 0) // the author's, and dated ahead
-	if !cutoff.CutsOff(post, last+1) || cutoff.CutsOff(post, cutoff.Number()+1) {
-		t.Errorf("after %d comes %d", last, cutoff.Number())
 	}
 }

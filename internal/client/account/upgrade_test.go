@@ -15,13 +15,14 @@ func TestAnOldOrderWithoutADateSparesThePostsMadeAfterTheUpgrade(t *testing.T) {
 	// The fourth release has upgraded this one, and left its Own endless.
 	held := purgeOrder{Restored: true, Accepted: int64(minute(20)), Until: minute(10), Own: endless, Spares: endless}
 	for _, old := range []purgeOrder{undated, held} {
-		disk, post := simdisk.NewDisk().Open(), posting.CutoffID(old.Author, minute(15), 0)
+		disk, post := simdisk.NewDisk().Open(), posting.EarlierCutoffID(old.Author, minute(15), 0)
 		err := disk.Update(func(w store.Writer) error {
 			if err := errors.Join(old.put(w), w.Put(store.Receipts, post[:], nil), MarkCopied(w)); err != nil {
 				return err
 			}
 			orders, err := ordersIn(w)
-			if got := describe(orders[0].resumed().confirmed()); got != "own xx... others x????" {
+			confirmed := givenAnew(40)(orders[0].resumed())
+			if got := describe(confirmed); orders[0].Stage != offline || got != "own xx... others xx..." {
 				t.Errorf("once confirmed it takes %s", got)
 			}
 			return err

@@ -20,6 +20,7 @@ func play(t *testing.T, kept task, transcript string) *course {
 		"unknown": {err: errNoSuchPost}, "in doubt": {err: errInDoubt},
 		"slot": {admission: slotted}, "free": {admission: free}, "recalled": {admission: free, recalled: true},
 		"free for its post": {admission: free, met: []*posting.Record{post}},
+		"finished":          {admission: free, finished: true},
 		"deleted":           {met: []*posting.Record{deletion}},
 		"older":             {met: []*posting.Record{profileOf(1, "stork")}},
 		"newer":             {met: []*posting.Record{profileOf(3, "egret")}},
@@ -40,7 +41,7 @@ func play(t *testing.T, kept task, transcript string) *course {
 	return &c
 }
 
-var cutoff = must(alice.Tombstone(posting.CutoffID(alice.Key(), posting.AnyDate, 1)))
+var cutoff = must(alice.Tombstone(posting.PurgeID(alice.Key(), 1, 1, false)))
 
 func profileOf(version uint64, name string) *posting.Record {
 	return must(alice.Profile(version, name, "", ""))
@@ -61,17 +62,21 @@ func TestCourseTranscripts(t *testing.T) {
 		"a post on a failing disk": {aPost, begin + "slot, commit: fails, rest"},
 		"a post that is retried":   {aPost, begin + "slot, commit, all: fails," + begin + "free, commit, all" + end},
 		"a post after a purge":     {aPost, begin + "slot, commit, all: cut off, heed," + begin + "cut off, heed"},
-		"a post deleted elsewhere": {aPost, begin + "slot, commit, all: deleted," + begin + "free, commit, author"},
-		"a delete":                 {aDelete, begin + "free for its post, commit, author, all" + end},
-		"a delete in a cut":        {aDelete, begin + "in doubt, rest"},
+		"a post deleted elsewhere": {aPost, begin + "slot, commit, all: deleted," + begin + "free, commit, open"},
+		"a delete": {
+			aDelete, begin + "free for its post, commit, open, terms, author, all, follow up" + end,
+		},
+		"a repeated delete":         {aDelete, begin + "finished, commit, terms, author, all, follow up" + end},
+		"a repeat with no evidence": {aDelete, begin + "free, await post, rest"},
+		"a delete in a cut":         {aDelete, begin + "in doubt, rest"},
 		"a delete before its post": {
 			aDelete, begin + "unknown, refuse," + begin + "slot, recalls, await post," + begin + "recalled, await post",
 		},
 		"a delete of an unsent post":   {ofUnsent, begin + "unknown," + begin + "slot, commit, terms, author, all"},
-		"a delete of a half-sent post": {ofSent, begin + "unknown, restore," + begin + "free, commit, author"},
+		"a delete of a half-sent post": {ofSent, begin + "unknown, restore," + begin + "free, commit, open"},
 		"a rename":                     {aProfile, begin + "slot, commit, author: older, note, all" + end},
 		"an overtaken rename":          {aProfile, begin + "slot, commit, author: newer, rest"},
-		"a duty":                       {aDuty, begin + "free, all" + end},
+		"a duty":                       {aDuty, begin + "free, terms, author" + end},
 		"an excused duty":              {aDuty, "rest, prepare: needless" + end},
 		"a forgotten duty":             {aDuty, begin + "unknown," + begin + "unknown," + begin + "unknown" + end},
 		"a card":                       {task{Record: post.Card().Raw, Pause: 1}, "rest, all" + end},

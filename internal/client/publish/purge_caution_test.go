@@ -10,7 +10,7 @@ import (
 
 func TestCautionTranscript(t *testing.T) {
 	meets := func(number uint64, duringRequest bool) func(caution) caution {
-		return func(c caution) caution { return c.met(posting.CutoffID(posting.Key{}, 0, number), duringRequest) }
+		return func(c caution) caution { return c.met(posting.PurgeID(posting.Key{}, 1, number, false), duringRequest) }
 	}
 	confirmed := func(heard uint64) func(caution) caution {
 		return func(c caution) caution { return c.confirmed(heard, false) }
@@ -28,7 +28,7 @@ func TestCautionTranscript(t *testing.T) {
 		{confirmed(0), "", 4},
 		{meets(5, false), api.ByPurge, 4},
 		{confirmed(7), "", 7},
-		{func(c caution) caution { return c.met(posting.FirstAt(9).Redated(), true) }, api.ByCopy, 7},
+		{func(c caution) caution { return c.met(posting.PurgeID(posting.Key{}, 2, 9, true), false) }, api.ByPurge, 7},
 		{confirmed(0), "", 7},
 	} {
 		if c = line.event(c); c.hold() != line.hold || c.Heard != line.heard {

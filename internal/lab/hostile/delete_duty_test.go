@@ -1,7 +1,6 @@
 package hostile
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/proto/wire"
@@ -145,7 +143,7 @@ func TestAReplicaThatMissedAPostTakesOnTheDutyOfItsDelete(t *testing.T) {
 }
 
 // The tombstone has reached the others without its duty, and the three that have the post crash.
-func TestKnownBugARepeatedDeleteIsSavedWhileTheHoldersOfItsDutyAreMissing(t *testing.T) {
+func TestARepeatedDeleteIsPendingWhileTheHoldersOfItsDutyAreMissing(t *testing.T) {
 	simulate(t, 24, func(w *world) {
 		members := w.from(w.writersShard().Home)
 		text := word
@@ -159,17 +157,13 @@ func TestKnownBugARepeatedDeleteIsSavedWhileTheHoldersOfItsDutyAreMissing(t *tes
 		for _, d := range members[:3] {
 			w.check(d.Close())
 		}
-		w.plant(members[3:7], shard.Entry{Shard: w.writersShard(), Record: must(w.writersKey().Tombstone(post.ID))})
+		tombstone := must(w.writersKey().Tombstone(post.ID)).Unfinished()
+		w.plant(members[3:7], shard.Entry{Shard: w.writersShard(), Record: tombstone})
 		time.Sleep(time.Minute)
 		must(w.reader.CreateIdentity(w.ctx, "shared", node.SecretOf(w.writer.Key)))
-		knownbug.Always(w.T, func() error {
-			state := must(w.reader.Delete(w.ctx, post.ID.String(), "shared"))
-			time.Sleep(due)
-			if found, partial := w.search(w.reader, text); state == api.Saved && !partial && len(found) > 0 {
-				return errors.New("a whole answer has a post whose delete was called saved")
-			}
-			return nil
-		})
+		if state := must(w.reader.Delete(w.ctx, post.ID.String(), "shared")); state != api.Pending {
+			w.Errorf("the delete of a post that its word still has is %q", state)
+		}
 
 		w.restart(members[0])
 		time.Sleep(2 * time.Minute)

@@ -4,16 +4,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 )
 
 // The post was imported after a purge, and two of the three that saved it have crashed.
-// Its last holder has what it would if the post had been pending, and the purge had missed it.
+// Only its epoch tells it from a post that the purge has missed.
 func TestTheLastCopyOfAPostThatIsDatedBeforeAPurgeIsRepaired(t *testing.T) {
 	simulate(t, 12, func(w *world) {
-		post, members := must(w.writersKey().Post(time.Now().Add(-time.Hour), word)), w.from(w.writersShard().Home)
-		w.plantOnHolders(w.recallOf(posting.CutoffID(post.Author, posting.AnyDate, posting.OrderAt(time.Now()))))
+		post := must(w.writersKey().InEpoch(1).Post(time.Now().Add(-time.Hour), word))
+		members := w.from(w.writersShard().Home)
+		w.plantOnHolders(w.purgeOf(post))
 		w.start()
 		w.plant(members[2:3], shard.Entry{Shard: w.writersShard(), Record: post})
 		for _, d := range members[:2] {

@@ -51,6 +51,39 @@ func TestARecallFindsItsPostWhereTheAuthorsShardHasSplit(t *testing.T) {
 	})
 }
 
+// Neither the post's device nor the purge's returns.
+func TestAPostAndAPurgeThatMeetByRepairEndInADelete(t *testing.T) {
+	for name, holders := range map[string]struct{ post, purge int }{"the post": {1, 7}, "the purge": {7, 1}} {
+		t.Run(name+" is copied", func(t *testing.T) {
+			simulate(t, 16, func(w *world) {
+				members, post := w.from(w.writersShard().Home), must(w.writersKey().Post(time.Now(), word))
+				w.plantOnHolders(shard.Entry{Shard: wordShard(), Record: post})
+				w.plant(members[:holders.post], shard.Entry{Shard: w.writersShard(), Record: post})
+				w.plant(members[:holders.purge], w.purgeOf(post))
+				w.start()
+				time.Sleep(2 * due)
+				w.expectNoPostOfTheWriter()
+			})
+		})
+	}
+}
+
+func (w *world) purgeOf(post *posting.Record) shard.Entry {
+	return w.recallOf(posting.PurgeID(post.Author, 1, post.ID.Order()+1, false))
+}
+
+func TestAPurgeFindsAPostWhereTheAuthorsShardHasSplit(t *testing.T) {
+	simulate(t, 20, func(w *world) {
+		child, date := w.splitWritersShard()
+		post := must(w.writersKey().Post(date, word))
+		w.plantOnHolders(shard.Entry{Shard: wordShard(), Record: post}, shard.Entry{Shard: child, Record: post})
+		w.plantOnHolders(w.purgeOf(post))
+		w.start()
+		time.Sleep(time.Minute)
+		w.expectNoPostOfTheWriter()
+	})
+}
+
 // The write was admitted before the purge and comes after it, as when the peer that sends an app's post sleeps.
 func TestAChildOfAnAuthorsShardRefusesAPostFromBeforeAPurge(t *testing.T) {
 	simulate(t, 20, func(w *world) {
@@ -59,7 +92,7 @@ func TestAChildOfAnAuthorsShardRefusesAPostFromBeforeAPurge(t *testing.T) {
 		w.start()
 		post, number := must(w.writersKey().Post(date, word)), posting.OrderAt(time.Now())
 		write := wire.Write{Shard: child, Record: post.Raw, Pass: w.admit(post)}
-		w.plantOnHolders(w.recallOf(posting.CutoffID(post.Author, posting.AnyDate, number)))
+		w.plantOnHolders(w.recallOf(posting.EarlierCutoffID(post.Author, 0, number)))
 		for _, write.Unheard = range []uint64{number, number + 1} {
 			for _, d := range w.replicas(child) {
 				request := wire.Request[wire.Write]{Body: write}

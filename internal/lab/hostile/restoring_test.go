@@ -118,48 +118,36 @@ func TestAlibisOfMembersWhoWereNotMissingFlagNothing(t *testing.T) {
 	})
 }
 
-// restoreAfterItsCutoff has one member bring a post that a cancelled purge has left.
-// The purging device has put the cutoff back already.
-func (w *world) restoreAfterItsCutoff(holdsAuthorsShard, cancelIsNoted bool) error {
-	w.rules.Period = time.Minute
-	post := must(w.writersKey().Post(time.Now().Add(-time.Hour), word))
-	cutoff := w.recallOf(posting.CutoffID(post.Author, posting.AnyDate, posting.OrderAt(time.Now())))
-	if w.plantOnHolders(cutoff); cancelIsNoted {
-		w.plantOnHolders(w.recallOf(cutoff.Record.ID.Cancelled(post.Author)))
-	}
-	brought := []shard.Entry{{Shard: wordShard(), Record: post}}
-	if holdsAuthorsShard {
-		brought = []shard.Entry{{Shard: w.writersShard(), Record: post}, cutoff}
-	}
-	restorer := w.from(brought[0].Shard.Position())[10]
-	w.plantFromOwnSide([]*device{restorer}, brought...)
-	if holdsAuthorsShard {
-		w.check(restorer.store.Update(func(tx store.Writer) error {
-			return tx.Put(store.Meta, metakey.Backdated(cutoff.Key()), make([]byte, 8))
-		}))
-	}
-	w.start()
-	time.Sleep(4 * time.Minute)
-	if found, partial := w.search(w.reader, word); partial {
-		w.Fatal("the word is flagged")
-	} else if len(found) == 0 {
-		return errors.New("a whole answer lacks the post")
-	}
-	return nil
-}
-
-func TestARestoredPostPassesTheCutoffsOfItsOwnSide(t *testing.T) {
-	simulate(t, 12, func(w *world) { w.check(w.restoreAfterItsCutoff(true, false)) })
-}
-
+// The purge was cancelled, and its cutoff is an earlier release's. Today's leaves none then.
 func TestAWordsHolderRestoresAPostThatACancelledPurgeLeft(t *testing.T) {
-	simulate(t, 12, func(w *world) { w.check(w.restoreAfterItsCutoff(false, true)) })
+	simulate(t, 12, func(w *world) {
+		w.rules.Period = time.Minute
+		post := must(w.writersKey().Post(time.Now().Add(-time.Hour), word))
+		w.plantOnHolders(w.recallOf(posting.EarlierCutoffID(post.Author, 0, posting.OrderAt(time.Now()))))
+		w.plantFromOwnSide(w.from(wordShard().Home)[10:11], shard.Entry{Shard: wordShard(), Record: post})
+		w.start()
+		time.Sleep(4 * time.Minute)
+		w.expectFlagUntilFound(word, 1, time.Second)
+	})
 }
 
-// The cancel has reached nobody, so every disk is as it would be after a purge that has to keep the post out.
-func TestKnownBugACutoffShutsOutASparedPostThatOnlyAWordsHolderRestores(t *testing.T) {
+// Both are dated before the purge, and one of them was imported after it.
+func TestARestoredPostPassesAPurgeByItsEpochAlone(t *testing.T) {
 	simulate(t, 12, func(w *world) {
-		knownbug.Always(w.T, func() error { return w.restoreAfterItsCutoff(false, false) })
+		w.rules.Period = time.Minute
+		date := time.Now().Add(-time.Hour)
+		purged, later := must(w.writersKey().Post(date, word)), must(w.writersKey().InEpoch(1).Post(date, word))
+		w.plantOnHolders(w.purgeOf(purged), shard.Entry{Shard: wordShard(), Record: purged})
+		w.plantFromOwnSide(w.from(w.writersShard().Home)[10:11],
+			shard.Entry{Shard: w.writersShard(), Record: purged}, shard.Entry{Shard: w.writersShard(), Record: later})
+		w.start()
+		time.Sleep(6 * time.Minute)
+		for _, query := range []string{word, "from:" + later.Author.String()} {
+			found := must(w.reader.Search(w.ctx, api.Request{Query: query}))
+			if found.Partial || len(found.Results) != 1 || found.Results[0].ID != later.ID.String() {
+				w.Errorf("%s finds %+v", query, found)
+			}
+		}
 	})
 }
 
@@ -194,12 +182,12 @@ func TestKnownBugALateTermHasNoFlagWhileUnderThreeHoldersAreUpgraded(t *testing.
 	})
 }
 
-// A purge lists only the author's shard, so it could never delete a post that a word alone has.
+// An earlier release's purge lists only the author's shard, so it could never delete a post that a word alone has.
 func TestAPostThatAWordShowsIsRestoredPastACutoff(t *testing.T) {
 	simulate(t, 12, func(w *world) {
 		w.rules.Period = time.Minute
 		post := must(w.writersKey().Post(time.Now().Add(-time.Hour), word))
-		cutoff := w.recallOf(posting.CutoffID(post.Author, posting.AnyDate, posting.OrderAt(time.Now())))
+		cutoff := w.recallOf(posting.EarlierCutoffID(post.Author, 0, posting.OrderAt(time.Now())))
 		w.plantOnHolders(cutoff, shard.Entry{Shard: wordShard(), Record: post})
 		w.plantFromOwnSide(w.from(w.writersShard().Home)[10:11], shard.Entry{Shard: w.writersShard(), Record: post})
 		w.start()

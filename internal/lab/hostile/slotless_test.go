@@ -39,10 +39,10 @@ func TestAKeysCutoffsHaveAPace(t *testing.T) {
 			w.Errorf("%d cutoffs were stored in %v", taken, time.Since(began))
 		}
 		for range 150 { // as anyone can
-			w.saveCutoff(a, posting.CutoffID(author, 0, 1))
+			w.saveCutoff(a, posting.EarlierCutoffID(author, 0, 1))
 		}
 		for number := range uint64(5) {
-			if !w.saveCutoff(a, posting.CutoffID(author, 0, 2+number)) {
+			if !w.saveCutoff(a, posting.EarlierCutoffID(author, 0, 2+number)) {
 				w.Fatal("notes or repeats hold up a purge")
 			}
 		}

@@ -12,8 +12,8 @@ func TestARestoredPurgeWaitsToBeAskedForAgain(t *testing.T) {
 	InWorld(t, 6, 100, func(t *testing.T, w *World) {
 		phone := w.Phone()
 		w.Save(phone, api.Draft{Text: "tide"})
-		Offline(phone, true)
 		begun := Must(phone.DeletePosts(w.Ctx, api.Purge{All: true}))
+		Offline(phone, true)
 		restore := w.BackUp(phone)
 		Offline(phone, false)
 		w.Purge(phone, api.Purge{All: true, Until: begun.Until})

@@ -156,7 +156,7 @@ func TestADeleteThatIsPolledByRepeatsIsSavedOnAFarLink(t *testing.T) {
 		post := w.Save(phone, api.Draft{Text: "regret"})
 		link := phone.Host.Link()
 		phone.Host.SetLink(simnet.Link{Delay: time.Second})
-		for _, want := range []api.State{api.Pending, api.Saved, api.Pending, api.Saved} {
+		for _, want := range []api.State{api.Pending, api.Saved, api.Saved, api.Saved} {
 			if state := Must(phone.Delete(w.Ctx, post.ID, "")); state != want {
 				t.Fatalf("the delete is %q, want %q", state, want)
 			}

@@ -1,14 +1,12 @@
 package purges_test
 
 import (
-	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/peerid"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/net/opcode"
 	"github.com/murmur-search/murmur/internal/net/transport"
@@ -42,21 +40,10 @@ func purgeWithoutItsOnlyHolder(w *World) (*Peer, api.Receipt) {
 	return phone, post
 }
 
-func TestKnownBugAPostOnOneAbsentReplicaShowsUntilItsDeviceReturns(t *testing.T) {
-	InWorld(t, 5, 100, func(t *testing.T, w *World) {
-		phone, _ := purgeWithoutItsOnlyHolder(w)
-		knownbug.Always(t, func() error {
-			if len(w.FindAll(w.Peers[0], "from:"+Must(phone.Identities(w.Ctx))[0].Key, api.MaxLimit)) > 0 {
-				return errors.New("a post from before a purge shows after it")
-			}
-			return nil
-		})
-	})
-}
-
 func TestAPostOnOneAbsentReplicaDoesNotOutliveAPurge(t *testing.T) {
 	InWorld(t, 5, 100, func(_ *testing.T, w *World) {
 		phone, post := purgeWithoutItsOnlyHolder(w)
+		w.ExpectShown("from:" + Must(phone.Identities(w.Ctx))[0].Key)
 		Offline(phone, false)
 		time.Sleep(5 * time.Minute)
 		w.ExpectShown("from:" + Must(phone.Identities(w.Ctx))[0].Key)

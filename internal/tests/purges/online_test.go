@@ -53,6 +53,7 @@ func TestAPurgeDuringAStallHoldsThePostWhateverItsClock(t *testing.T) {
 				stalled.Store(true)
 				w.Pend(phone, api.Draft{Text: "regret"})
 				Offline(laptop, false)
+				w.Eventually("the laptop has joined", func() bool { return Must(laptop.Status(w.Ctx)).Ready })
 				w.Purge(laptop, api.Purge{All: true})
 				stalled.Store(false)
 				w.ExpectHeld(phone, api.ByPurge)

@@ -150,12 +150,15 @@ func TestAPurgePublishesNothingAndDeletesWhatShowsFirst(t *testing.T) {
 			}
 		}
 		Must(phone.DeletePosts(w.Ctx, api.Purge{All: true}))
-		if _, err := phone.Publish(w.Ctx, api.Draft{Text: "unsent", Time: time.Unix(1000, 0)}); !errors.Is(err, api.ErrUnavailable) {
-			t.Fatalf("a post of a date that is being purged: %v", err)
+		if _, err := phone.Publish(w.Ctx, api.Draft{Text: "unsent"}); !errors.Is(err, api.ErrConflict) {
+			t.Fatalf("a post that the held purge would take: %v", err)
 		}
 		w.Restart(phone)
 		Offline(phone, false)
+		time.Sleep(2 * time.Minute)
+		w.ExpectShown("unsent")
 		back := time.Now()
+		confirmPurge(w, phone)
 		w.Eventually("the purge has ended", func() bool {
 			if w.ExpectShown("unsent"); time.Since(back) > Due {
 				w.ExpectShown("saved")
@@ -330,7 +333,7 @@ func (s *purgeStory) step(rng *rand.Rand) {
 		}
 		if receipt, err := device.Publish(s.Ctx, draft); err == nil {
 			s.posts = append(s.posts, storyPost{receipt, device, name, time.Now()})
-		} else if !errors.Is(err, api.ErrUnavailable) {
+		} else if !errors.Is(err, api.ErrUnavailable) && !errors.Is(err, api.ErrConflict) {
 			s.T.Fatal(err)
 		}
 	case roll < 9:
@@ -361,13 +364,8 @@ func (s *purgeStory) answer(device *Peer) int {
 		if write.Waiting != api.ForConfirmation {
 			continue
 		}
-		for _, id := range write.Undecided {
-			if s.precedes(id, func(p *storyPurge) bool { return p.device == device && p.Until.Equal(write.Time) }) {
-				Must(device.Delete(s.Ctx, id, ""))
-			}
-		}
 		decide := device.Confirm
-		if write.Held == api.ByPosts || s.precedes(write.ID, func(p *storyPurge) bool { return p.device != device }) {
+		if write.Held == api.ByOffline || s.precedes(write.ID, func(p *storyPurge) bool { return p.device != device }) {
 			decide = device.Cancel
 		}
 		_, _ = decide(s.Ctx, write.ID) // it may just have ended
@@ -386,7 +384,9 @@ func (s *purgeStory) precedes(id string, which func(*storyPurge) bool) bool {
 // verdict says whether a post must be gone, and whether it may be.
 func (s *purgeStory) verdict(post storyPost) (must, may bool) {
 	for _, p := range s.purges {
-		if post.Time.Before(p.Until) && (p.All || post.name == p.Import && post.device == p.device) {
+		// A request takes the place of a held one, whose until it keeps as its name.
+		isBefore := post.Time.Before(p.Until) || post.Time.Before(p.ordered)
+		if isBefore && (p.All || post.name == p.Import && post.device == p.device) {
 			must = must || p.saved && post.accepted.Before(p.ordered)
 			may = may || post.accepted.Before(p.over.Add(2*time.Second))
 		}
@@ -415,7 +415,7 @@ func TestRandomPurgesDeleteWhatTheySayAndNothingElse(t *testing.T) {
 				shown := w.FindAll(w.Peers[0], "tide", 50)
 				for _, post := range s.posts {
 					must, may := s.verdict(post)
-					if gone := !slices.Contains(shown, post.ID); gone && !may || must && !gone {
+					if gone := !slices.Contains(shown, Must(post.device.Receipt(w.Ctx, post.ID)).ID); gone && !may || must && !gone {
 						t.Errorf("the post accepted at %v is gone: %v", post.accepted, gone)
 					}
 				}

@@ -3,7 +3,6 @@ package purges_test
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,13 +10,58 @@ import (
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
-// cancelPurgeAfterItsCutoff cancels one while it waits for other devices' posts, before it has come to those in its own outbox.
-func cancelPurgeAfterItsCutoff(w *World, p *Peer) {
-	Must(p.DeletePosts(w.Ctx, api.Purge{All: true}))
+// cancelOfflinePurge orders one on a peer that is offline, and cancels it once that is online.
+func cancelOfflinePurge(w *World, p *Peer) {
+	held := Must(p.DeletePosts(w.Ctx, api.Purge{All: true})).Question
 	Offline(p, false)
 	time.Sleep(8 * time.Second)
-	pending := Must(p.Pending(w.Ctx))
-	Must(p.Cancel(w.Ctx, pending[slices.IndexFunc(pending, func(w api.PendingWrite) bool { return w.Kind == api.PurgeWrite })].ID))
+	Must(p.Cancel(w.Ctx, held))
+}
+
+// cancelPurgeHalfway cancels one that has deleted its first post.
+func cancelPurgeHalfway(w *World, p *Peer) {
+	go func() { _, _ = p.DeletePosts(w.Ctx, api.Purge{All: true}) }()
+	for ; ; time.Sleep(time.Millisecond) {
+		for _, write := range Must(p.Pending(w.Ctx)) {
+			if write.Kind == api.PurgeWrite && write.Deleted > 0 {
+				Must(p.Cancel(w.Ctx, write.ID))
+				return
+			}
+		}
+	}
+}
+
+func TestAPurgeThatIsCancelledHalfwayLeavesTheRestAndHoldsNothing(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		const posts = 40
+		phone, laptop, pending := pendBesideALaptop(w, "ebb")
+		for range posts {
+			w.Save(laptop, api.Draft{Text: "tide"})
+		}
+		cancelPurgeHalfway(w, laptop)
+		w.Drain(laptop)
+		left := w.FindAll(w.Peers[0], "tide", api.MaxLimit)
+		Offline(phone, false)
+		w.Drain(phone)
+		time.Sleep(2 * time.Minute)
+		w.ExpectShown("ebb", pending)
+		if later := w.FindAll(w.Peers[0], "tide", api.MaxLimit); len(left) < posts/2 || len(later) != len(left) {
+			t.Errorf("of %d posts the cancel left %d, and later there are %d", posts, len(left), len(later))
+		}
+	})
+}
+
+func TestAPurgeWhoseCutoffIsOutIsNotCalledCancelled(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		w.Save(phone, api.Draft{Text: "tide"})
+		Must(phone.DeletePosts(w.Ctx, api.Purge{All: true}))
+		purge := Must(phone.Pending(w.Ctx))[0]
+		if _, err := phone.Cancel(w.Ctx, purge.ID); purge.Cancellable || !errors.Is(err, api.ErrConflict) {
+			t.Errorf("the cancel of %+v ends with %v", purge, err)
+		}
+		w.Drain(phone)
+	})
 }
 
 // pendBesideALaptop leaves a phone offline with a post pending. The laptop has the same identity.
@@ -33,7 +77,7 @@ func TestACancelledPurgeDropsNoPendingPostOfItsOwnPeer(t *testing.T) {
 		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
 			InWorld(t, 6, 100, func(_ *testing.T, w *World) {
 				phone, _, post := pendBesideALaptop(w, "tide")
-				cancelPurgeAfterItsCutoff(w, phone)
+				cancelOfflinePurge(w, phone)
 				if restarts {
 					w.Restart(phone)
 				}
@@ -50,7 +94,7 @@ func TestACancelledPurgeLiftsNoOtherDevicesPurge(t *testing.T) {
 		phone, laptop, _ := pendBesideALaptop(w, "tide")
 		w.Purge(laptop, api.Purge{All: true})
 		later := w.Pend(phone, api.Draft{Text: "tide"})
-		cancelPurgeAfterItsCutoff(w, phone)
+		cancelOfflinePurge(w, phone)
 		w.ExpectHeld(phone, api.ByPurge, api.ByPurge)
 		Must(phone.Confirm(w.Ctx, later.ID))
 		w.ExpectHeld(phone, api.ByPurge)

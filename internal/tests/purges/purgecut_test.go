@@ -34,7 +34,8 @@ func postBehindACut(w *World, as func(*Peer) api.Peer, purge func(laptop *Peer))
 	first := w.Pend(as(phone), api.Draft{Text: "regret"})
 	time.Sleep(time.Second)
 	purge(laptop)
-	later := w.Pend(as(phone), api.Draft{Text: "regret nothing", Time: first.Time})
+	later := w.Pend(as(phone), api.Draft{Text: "regret nothing"})
+	w.Pend(as(phone), api.Draft{Text: "regret, backdated", Time: first.Time}) // if it were saved, the purge would take it
 
 	hidden := append([]*Peer{laptop}, members[:cutoffHolders]...) // the laptop would put its cutoff back
 	heal := w.Part(hidden, append(members[cutoffHolders:], phone))
@@ -45,7 +46,7 @@ func postBehindACut(w *World, as func(*Peer) api.Peer, purge func(laptop *Peer))
 	}
 	heal()
 	time.Sleep(time.Minute)
-	w.ExpectHeld(phone, api.ByPurge)
+	w.ExpectHeld(phone, api.ByPurge, api.ByPurge)
 	w.ExpectShown("regret", later)
 }
 
@@ -60,13 +61,6 @@ func TestNoPostGetsPastAPurgeInACut(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestACancelledPurgeDropsNoPostBehindACut(t *testing.T) {
-	Long(t)
-	InWorld(t, 30, 100, func(_ *testing.T, w *World) {
-		postBehindACut(w, ownIdentity, func(laptop *Peer) { cancelPurgeAfterItsCutoff(w, laptop) })
-	})
 }
 
 // cutOffAppsHolders returns a phone, and what leaves it on the side of a cut where an app's shard is in doubt.
@@ -117,7 +111,7 @@ func TestKnownBugAPostThatWasAwayWaitsWhileItsShardIsInDoubt(t *testing.T) {
 
 // The phone is offline from before the copy is made, and its side of the cut hears nothing of that.
 // It would have to wait just as long if there were no copy.
-func TestKnownBugAPostGetsPastThePurgeOfItsFoldersCopyInACut(t *testing.T) {
+func TestNoPostGetsPastThePurgeOfItsFoldersCopyInACut(t *testing.T) {
 	Long(t)
 	InWorld(t, 20, 100, func(t *testing.T, w *World) {
 		members := slices.Clone(w.Peers)
@@ -136,11 +130,8 @@ func TestKnownBugAPostGetsPastThePurgeOfItsFoldersCopyInACut(t *testing.T) {
 		w.Part(members[:cutoffHolders], append(members[cutoffHolders:], phone))
 		Offline(phone, false)
 		time.Sleep(2 * time.Minute)
-		knownbug.Always(t, func() error {
-			if waiting := Must(phone.Pending(w.Ctx)); len(waiting) == 0 {
-				return errors.New("a post from before a purge is saved after it")
-			}
-			return nil
-		})
+		if waiting := Must(phone.Pending(w.Ctx)); len(waiting) == 0 {
+			t.Error("a post from before a purge is saved after it")
+		}
 	})
 }

@@ -1,7 +1,6 @@
 package purges_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -25,32 +24,21 @@ func TestAPurgeEndsOnALinkThatIsTooSlowForASearch(t *testing.T) {
 	})
 }
 
-func TestAPurgeInLineGoesOnWhenAnotherIsCancelled(t *testing.T) {
-	for cancelled, name := range []string{"the first", "one that waits", "the newest"} {
-		t.Run(name, func(t *testing.T) {
-			inWorldWithOneClock(t, func(w *World, addDevice func() *Peer, _ func(time.Duration)) {
-				phone := addDevice()
-				w.Save(phone, api.Draft{Text: "regret"})
-				heal := w.Part([]*Peer{phone}, slices.DeleteFunc(slices.Clone(w.Peers), func(p *Peer) bool { return p == phone }))
-				var last api.Receipt
-				for range 3 {
-					last = Must(phone.Publish(w.Ctx, api.Draft{Text: "regret"}))
-					Must(phone.DeletePosts(w.Ctx, api.Purge{All: true}))
-				}
-				isPost := func(p api.PendingWrite) bool { return p.Kind != api.PurgeWrite }
-				purges := slices.DeleteFunc(Must(phone.Pending(w.Ctx)), isPost)
-				Must(phone.Cancel(w.Ctx, purges[cancelled].ID))
-				heal()
-				w.Drain(phone)
-				time.Sleep(Due)
-				if name == "the newest" {
-					w.Expect("regret", last)
-				} else {
-					w.Expect("regret")
-				}
-			})
-		})
-	}
+func TestARequestTakesThePlaceOfAPurgeThatIsHeld(t *testing.T) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+		phone := w.Phone()
+		w.Save(phone, api.Draft{Text: "regret"})
+		Offline(phone, true)
+		for range 3 {
+			Must(phone.DeletePosts(w.Ctx, api.Purge{All: true}))
+		}
+		w.ExpectHeld(phone, api.ByOffline)
+		Offline(phone, false)
+		w.Purge(phone, api.Purge{All: true})
+		w.ExpectListed(phone)
+		w.ExpectShown("regret")
+		w.Save(phone, api.Draft{Text: "afresh"})
+	})
 }
 
 func TestAPurgeInLineDeletesWhatShowsThoughTheFirstCannotEnd(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/hex"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -84,8 +85,8 @@ func TestAnAppsPostThatIsStoredLateDoesNotOutliveAPurge(t *testing.T) {
 	})
 }
 
-// An app may stop after the first step of its purge, and only the app can delete a post that has been stored.
-func TestAnAppsStoredPostIsNotCalledDeletedForACutoffAlone(t *testing.T) {
+// An app may stop after the first step of its purge.
+func TestAnAppsCutoffAloneDeletesItsPosts(t *testing.T) {
 	InWorld(t, 6, 100, func(t *testing.T, w *World) {
 		var unreachable atomic.Bool
 		w.InterceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
@@ -97,6 +98,7 @@ func TestAnAppsStoredPostIsNotCalledDeletedForACutoffAlone(t *testing.T) {
 			return next()
 		})
 		phone, laptop := w.Phone(), w.Phone()
+		Must(App(phone).Publish(w.Ctx, api.Draft{Text: "regret"}))
 		unreachable.Store(true)
 		post := w.Pend(App(phone), api.Draft{Text: "regret"})
 		w.Kill(phone)
@@ -104,15 +106,16 @@ func TestAnAppsStoredPostIsNotCalledDeletedForACutoffAlone(t *testing.T) {
 		unreachable.Store(false)
 		w.Start(phone)
 		time.Sleep(time.Minute)
-		w.ExpectShown("from:"+hex.EncodeToString(AppKey), post)
-		if state := Must(phone.Receipt(w.Ctx, post.ID)).State; state != api.Pending {
-			t.Errorf("the receipt of a post that shows says %s", state)
+		w.ExpectShown("from:" + hex.EncodeToString(AppKey))
+		w.ExpectShown("regret")
+		held := w.ExpectHeld(phone, api.ByPurge)[0].ID
+		if _, err := phone.Confirm(w.Ctx, held); !errors.Is(err, api.ErrConflict) {
+			t.Errorf("confirming what only the app can sign anew: %v", err)
 		}
-
-		w.Purge(App(laptop), api.Purge{All: true})
+		Must(App(phone).Delete(w.Ctx, post.ID, ""))
 		w.Drain(phone)
 		if state := Must(phone.Receipt(w.Ctx, post.ID)).State; state != api.Deleted {
-			t.Errorf("after a whole purge the receipt says %s", state)
+			t.Errorf("after its delete the receipt says %s", state)
 		}
 	})
 }

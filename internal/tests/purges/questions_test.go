@@ -9,27 +9,42 @@ import (
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
-// askedAbout waits until a peer's purge asks about a post, and nothing else is pending.
-func askedAbout(w *World, p *Peer, post string) api.PendingWrite {
-	w.T.Helper()
-	purge := w.ExpectHeld(p, api.ByPosts)[0]
-	if !slices.Contains(purge.Undecided, post) {
-		w.T.Fatalf("the purge asks about %v, not about %s", purge.Undecided, post)
-	}
-	return purge
-}
-
-// keep answers that of the posts about which a purge asks, only one is to stay.
+// keep waits until a purge that was ordered offline is held, with a later post still there. The member then cancels
+// it and the pending posts, and purges up to that post.
 func keep(w *World, p *Peer, post api.Receipt) {
 	w.T.Helper()
-	purge := askedAbout(w, p, post.ID)
-	for _, id := range purge.Undecided {
-		if id != post.ID {
-			Must(p.Delete(w.Ctx, id, ""))
+	var held string
+	w.Eventually("the purge is held", func() bool {
+		for _, write := range Must(p.Pending(w.Ctx)) {
+			if write.Held == api.ByOffline {
+				held = write.ID
+			}
+		}
+		return held != ""
+	})
+	time.Sleep(time.Minute)
+	if len(Must(w.Peers[0].Post(w.Ctx, post.ID)).Results) == 0 {
+		w.T.Fatal("a held purge has deleted a later post")
+	}
+	for _, write := range Must(p.Pending(w.Ctx)) {
+		if write.Kind == api.PostWrite {
+			Must(p.Cancel(w.Ctx, write.ID))
 		}
 	}
-	Must(p.Cancel(w.Ctx, purge.ID))
+	Must(p.Cancel(w.Ctx, held))
+	w.Purge(p, api.Purge{All: true, Until: post.Time})
 	w.Drain(p)
+}
+
+// confirmPurge confirms the one that is held since it was ordered offline.
+func confirmPurge(w *World, p *Peer) {
+	w.T.Helper()
+	pending := Must(p.Pending(w.Ctx))
+	i := slices.IndexFunc(pending, func(write api.PendingWrite) bool { return write.Held == api.ByOffline })
+	if i < 0 {
+		w.T.Fatalf("no purge is held: %+v", pending)
+	}
+	Must(p.Confirm(w.Ctx, pending[i].ID))
 }
 
 // The clock is right at the next start, which is later than its wrong reading, so nothing shows that it was fast.
@@ -65,6 +80,10 @@ func TestAnOfflinePostObeysAPurgeWhateverItsClockDoes(t *testing.T) {
 				w.Purge(laptop, api.Purge{All: true})
 				w.RestartOffline(phone, clocks[1])
 				Offline(phone, false)
+				if time.Sleep(Due); clocks[0] > 0 {
+					w.ExpectHeld(phone, api.ByClock)
+					time.Sleep(time.Hour)
+				}
 				w.ExpectHeld(phone, api.ByPurge)
 				time.Sleep(Due)
 				w.ExpectShown("regret")

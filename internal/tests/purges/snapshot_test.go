@@ -10,15 +10,17 @@ import (
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
-// withASnapshotOfAPurge runs a test on a phone that is offline, with one saved post and a pending purge.
+// withASnapshotOfAPurge runs a test on a phone that has lost its link just as its purge began, with one saved post.
 func withASnapshotOfAPurge(
 	t *testing.T, leave bool, test func(w *World, phone *Peer, post api.Receipt, rollBack func()),
 ) {
 	InWorld(t, 5, 100, func(_ *testing.T, w *World) {
 		phone := w.Phone()
 		post := w.Save(phone, api.Draft{Text: "tide"})
-		Offline(phone, true)
+		phone.Disk.SetSyncDelay(400 * time.Millisecond) // the order takes one sync, and its beginning the next
+		time.AfterFunc(750*time.Millisecond, func() { Offline(phone, true) })
 		Must(phone.DeletePosts(w.Ctx, api.Purge{All: true, Leave: leave}))
+		phone.Disk.SetSyncDelay(0)
 		snapshot := phone.Disk.Snapshot()
 		test(w, phone, post, func() {
 			w.Kill(phone)
@@ -53,6 +55,24 @@ func TestASnapshotHoldsAPurgeThatWasCancelled(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASnapshotRunsNoPurgeThatWasOrderedOffline(t *testing.T) {
+	InWorld(t, 5, 100, func(_ *testing.T, w *World) {
+		phone := w.Phone()
+		post := w.Save(phone, api.Draft{Text: "tide"})
+		Offline(phone, true)
+		held := Must(phone.DeletePosts(w.Ctx, api.Purge{All: true})).Question
+		snapshot := phone.Disk.Snapshot()
+		Must(phone.Cancel(w.Ctx, held))
+		w.Kill(phone)
+		phone.Disk = snapshot
+		Offline(phone, false)
+		w.Start(phone)
+		time.Sleep(time.Minute)
+		w.ExpectHeld(phone, api.ByOffline)
+		w.ExpectShown("tide", post)
+	})
 }
 
 // Nothing left the phone between the snapshot and its return, so it sees what it does in the next test.

@@ -74,7 +74,7 @@ func TestAPurgeTakesItsPeersPostsThatAreDatedAfterIt(t *testing.T) {
 			w.T.Errorf("a new post that the purge could not tell from the old: %v", err)
 		}
 		later := w.Save(laptop, api.Draft{Text: "tide"})
-		keep(w, phone, later)
+		w.Drain(phone)
 		time.Sleep(time.Minute)
 		w.ExpectShown("tide", later)
 	})
@@ -159,7 +159,7 @@ func TestAnOfflinePurgeByAResumedMachineAsksAboutAPostOfItsPause(t *testing.T) {
 		request := api.Purge{All: true}
 		request.Until = Must(phone.DeletePosts(w.Ctx, request)).Until
 		Offline(phone, false)
-		question := askedAbout(w, phone, w.FindAll(w.Peers[0], "regret", 10)[0]).ID
+		question := w.ExpectHeld(phone, api.ByOffline)[0].ID
 		if reply := Must(phone.DeletePosts(w.Ctx, request)); reply.State != api.Pending || reply.Question != question {
 			t.Fatalf("a purge that has left a post: %+v", reply)
 		}
@@ -222,7 +222,7 @@ func TestAPurgeDuringAMachinesStopDropsNoPostThatItMakesAfterwards(t *testing.T)
 				Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByPurge)[0].ID))
 				w.Drain(phone)
 				time.Sleep(Due)
-				w.ExpectShown("fresh", post)
+				w.ExpectShown("fresh", Must(phone.Receipt(w.Ctx, post.ID)))
 			})
 		})
 	}

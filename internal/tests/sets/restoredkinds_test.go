@@ -202,6 +202,21 @@ func TestAPurgeOnASideThatWentOnAloneHoldsAPendingPost(t *testing.T) {
 	})
 }
 
+func TestAPendingPostThatComesOutBeforeItsPurgeIsRestoredIsDeleted(t *testing.T) {
+	inSecession(t, func(s *secession) {
+		as, phone := s.author(s.livesFar).Name, s.AddOutsider()
+		Must(phone.CreateIdentity(s.Ctx, as, Must(s.writer.Secret(s.Ctx, as))))
+		Offline(phone, true)
+		s.Pend(phone, api.Draft{Text: "west", As: as})
+		s.partForADay()
+		s.Purge(s.writer, api.Purge{All: true, As: as})
+		s.meet()
+		Offline(phone, false)
+		time.Sleep(fewRestoredIn)
+		s.Expect("west")
+	})
+}
+
 func TestAPostThatFollowsAPurgeAtOnceIsRestored(t *testing.T) {
 	inSecession(t, func(s *secession) {
 		as := s.author(s.livesFar).Name
@@ -257,7 +272,9 @@ func TestACancelledPurgeOfTheOtherSideKeepsNoPostOut(t *testing.T) {
 		post := s.Save(s.writer, api.Draft{Text: "west", As: as})
 		time.Sleep(Due)
 		go func() { _, _ = laptop.DeletePosts(s.Ctx, api.Purge{All: true, As: as}) }()
-		time.Sleep(api.PurgeSettles / 2)
+		for len(Must(laptop.Pending(s.Ctx))) == 0 {
+			time.Sleep(time.Millisecond)
+		}
 		Must(laptop.Cancel(s.Ctx, Must(laptop.Pending(s.Ctx))[0].ID))
 		s.meet()
 		time.Sleep(fewRestoredIn)

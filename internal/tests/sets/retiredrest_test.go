@@ -10,7 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -117,29 +116,24 @@ func TestASideThatRetiredTheRestBringsItsProfilesAndNoDeletedPost(t *testing.T) 
 }
 
 // Repair brings the post to its word, and restoring then takes it to its author's shard.
-func TestKnownBugAPostThatAWordHasOutlivesTheOtherSidesPurge(t *testing.T) {
+func TestAPostThatAWordHasDoesNotOutliveTheOtherSidesPurge(t *testing.T) {
 	Long(t)
-	knownbug.InOneOf(t, 5, func(t *testing.T) (bug error) {
-		OverDays(t, 20, 0, func(_ *testing.T, c *Calendar) {
-			ranked := c.RankedAt("farewell")
-			side, rest := slices.Concat(ranked[:2], ranked[10:12]), slices.Concat(ranked[2:10], ranked[12:])
-			leaver := c.AddOutsider()
-			laptop := c.LaptopOf(leaver)
-			heal := c.Part(append(slices.Clone(side), leaver), append(slices.Clone(rest), laptop))
-			time.Sleep(2 * time.Minute)
-			c.Retire(side, rest)
-			time.Sleep(2 * time.Minute)
-			c.Save(leaver, api.Draft{Text: "farewell"})
-			c.Purge(laptop, api.Purge{All: true})
-			c.Kill(leaver)
-			heal()
-			time.Sleep(restoringTime)
-			for _, query := range []string{"farewell", "from:me"} {
-				if len(Must(laptop.Search(c.Ctx, api.Request{Query: query})).Results) > 0 {
-					bug = fmt.Errorf("%q shows the purged post", query)
-				}
-			}
-		})
-		return bug
+	OverDays(t, 20, 0, func(_ *testing.T, c *Calendar) {
+		ranked := c.RankedAt("farewell")
+		side, rest := slices.Concat(ranked[:2], ranked[10:12]), slices.Concat(ranked[2:10], ranked[12:])
+		leaver := c.AddOutsider()
+		laptop := c.LaptopOf(leaver)
+		key := Must(leaver.Identities(c.Ctx))[0].Key
+		heal := c.Part(append(slices.Clone(side), leaver), append(slices.Clone(rest), laptop))
+		time.Sleep(2 * time.Minute)
+		c.Retire(side, rest)
+		time.Sleep(2 * time.Minute)
+		c.Save(leaver, api.Draft{Text: "farewell"})
+		c.Purge(laptop, api.Purge{All: true})
+		c.KillAll([]*Peer{leaver, laptop})
+		heal()
+		time.Sleep(restoringTime)
+		c.Expect("farewell")
+		c.Expect("from:" + key)
 	})
 }

@@ -40,6 +40,11 @@ func TestTheLaterReleasesPendingWritesAreSaved(t *testing.T) {
 				if release == "second-release" { // which did not note whether a purge that was polled had ended
 					Must(w.Peers[0].Confirm(w.Ctx, w.ExpectHeld(w.Peers[0], api.ByCopy)[0].ID))
 				}
+				for _, write := range Must(w.Peers[0].Pending(w.Ctx)) {
+					if write.Held == api.ByOffline {
+						Must(w.Peers[0].Confirm(w.Ctx, write.ID))
+					}
+				}
 				w.Drain(w.Peers[0])
 				time.Sleep(Due)
 				w.Expect("storm", kept, waiting, afterItsPurge)

@@ -85,10 +85,10 @@ func (m *purger) isPending(kinds ...api.WriteKind) bool {
 	})
 }
 
-// taken fails the test on any error but a wait for the network.
+// taken fails the test on any error but a wait for the network, or for a held purge.
 func (m *purger) taken(err error) bool {
 	m.T.Helper()
-	if err != nil && !errors.Is(err, api.ErrUnavailable) {
+	if err != nil && !errors.Is(err, api.ErrUnavailable) && !strings.Contains(err.Error(), "a held purge") {
 		m.T.Fatal(err)
 	}
 	return err == nil
@@ -119,6 +119,10 @@ func (m *purger) purge(writer api.Peer) {
 	if _, err := writer.DeletePosts(m.Ctx, api.Purge{All: true}); m.taken(err) {
 		result = gone
 	}
+	m.notePurge(result)
+}
+
+func (m *purger) notePurge(result fate) {
 	for _, post := range m.posts {
 		if post.fate != gone {
 			post.fate = result
@@ -173,7 +177,10 @@ func (m *purger) settle() {
 				switch {
 				case write.Held == api.ByPurge && (post == nil || post.fate == gone):
 					m.cancel(device, write)
-				case write.Held == api.ByPurge, write.Held == api.ByPosts:
+				case write.Held == api.ByOffline:
+					m.notePurge(either) // it takes the later posts too
+					_, _ = device.Confirm(m.Ctx, write.ID)
+				case write.Held == api.ByPurge:
 					_, _ = device.Confirm(m.Ctx, write.ID) // it may have ended since it was listed
 				}
 			}

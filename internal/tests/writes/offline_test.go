@@ -9,7 +9,7 @@ import (
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
-func TestAPostMadeOfflineGetsTheNetworksDate(t *testing.T) {
+func TestAPostMadeOfflineIsDatedBetweenTheLastKnownTimeAndItsSaving(t *testing.T) {
 	for _, ahead := range []time.Duration{time.Hour, -time.Hour} {
 		for restarts := range 2 {
 			t.Run(fmt.Sprint(ahead, " ", restarts), func(t *testing.T) {
@@ -23,6 +23,10 @@ func TestAPostMadeOfflineGetsTheNetworksDate(t *testing.T) {
 					}
 					time.Sleep(time.Minute)
 					Offline(phone, false)
+					if time.Sleep(Due); ahead > 0 {
+						Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByClock)[0].ID))
+						made = time.Now()
+					}
 					w.Drain(phone)
 					saved := Must(phone.Receipt(w.Ctx, first.ID))
 					if saved.State != api.Saved || saved.Time.Sub(made).Abs() > 2*time.Second {

@@ -71,8 +71,8 @@ func TestHeldEditsAreMadeInWhicheverOrderTheyAreConfirmed(t *testing.T) {
 
 func TestAHeldPurgeLetsInNoPostThatItWouldTake(t *testing.T) {
 	withProfile(t, func(w *World, phone, _ *Peer, _ string) {
-		Offline(phone, true)
 		Must(phone.DeletePosts(w.Ctx, api.Purge{All: true}))
+		Offline(phone, true)
 		w.BackUp(phone)()
 		_, err := phone.Publish(w.Ctx, api.Draft{Text: "old", Time: time.Now().Add(-time.Hour)})
 		if !errors.Is(err, api.ErrConflict) {
