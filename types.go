@@ -54,6 +54,8 @@ type (
 	ShardAnswer = api.ShardAnswer
 	// ShardState says what became of a term's shard in a search.
 	ShardState = api.ShardState
+	// GapKind says why a shard may lack posts up to a date.
+	GapKind = api.GapKind
 	// Post is a verified search result.
 	Post = api.Post
 	// Event is one item of a live search.
@@ -123,6 +125,13 @@ const (
 	Responded = api.Responded
 	Missing   = api.Missing
 	Skipped   = api.Skipped
+)
+
+// The kinds of gap in a shard of an Answer.
+const (
+	GapUnreachable = api.GapUnreachable
+	GapLost        = api.GapLost
+	GapAccepted    = api.GapAccepted
 )
 
 // The kinds of Event.

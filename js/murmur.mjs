@@ -29,8 +29,9 @@ import { fold } from "./words.mjs";
 /** @typedef {{limit?: number, cursor?: string}} Page */
 /** @typedef {Pick<Storage, "getItem" | "setItem">} Memory */
 /**
+ * Posts dated up to `gap_until` may be lacking. `lost` says that nothing else makes it partial, so that asking again will not help.
  * @template T
- * @typedef {{results: T[], partial: boolean, next: string | null, rejected: number}} Answer
+ * @typedef {{results: T[], partial: boolean, next: string | null, rejected: number, gap_until?: string, lost?: true}} Answer
  */
 
 /**
@@ -539,7 +540,7 @@ export class Gateway {
       const exact = profiles.filter(({ username }) => fold(username) === name);
       const current = exact.filter((profile) => this.#isNewest(profile));
       keys.push(...current.map(({ key }) => key));
-      const isWhole = !answer.partial && current.length === exact.length;
+      const isWhole = (!answer.partial || answer.lost) && current.length === exact.length;
       cursor = answer.next;
       if (!isWhole || !cursor || exact.length < profiles.length) return { keys, areAll: isWhole };
     }
@@ -576,15 +577,17 @@ const agreed = (first, second = first) => (first === second ? first : "pending")
 /**
  * Leaves out what was not asked for. An answer that had any such result is not to be taken as whole.
  * @template T
- * @param {{results: unknown[], partial: boolean, next: string | null}} answer
+ * @param {{results: unknown[], partial: boolean, next: string | null, lost?: boolean, shards?: {gap_until?: string}[]}} answer
  * @param {T[]} verified
  * @param {(result: T) => boolean} belongs
  * @returns {Answer<T>}
  */
-function sifted({ results: given, partial, next }, verified, belongs) {
+function sifted({ results: given, partial, next, lost, shards = [] }, verified, belongs) {
   const results = verified.filter(belongs);
   const rejected = given.length - results.length;
-  return { results, partial: partial || rejected > 0, next, rejected };
+  const gap_until = shards.flatMap((shard) => shard.gap_until ?? []).sort().at(-1);
+  const gap = gap_until && rejected === 0 ? { gap_until, ...(lost && { lost }) } : {};
+  return { results, partial: partial || rejected > 0, next, rejected, ...gap };
 }
 
 /**

@@ -3,7 +3,7 @@
  * replica: that stands for any three of five who save a write. docs/verify/model.md explains the rules and the bounds.
  *
  * Property: a peer that answers without the partial flag holds the post if the
- * post was saved before that peer's lease began.
+ * post was saved before that peer's lease began. With DATES, so does one whose gap ends before the post.
  *
  * Groups of peers and lists of sets are bit masks. -DWITHOUT=RULE takes one
  * rule out, and the property must then fail.
@@ -24,6 +24,10 @@
 #define LIARS_LIST_TOO   13
 #define OWE_IN_PERSON    14
 #define OWE_THE_OUTVOTED 15
+#define DATES_TRAVEL     16
+#define DATE_THE_CLOSING 17
+#define DATE_THE_NAMED   18
+#define DATES_OVERHANG   19
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -48,6 +52,9 @@
 #ifndef OUTVOTES
 #define OUTVOTES 0 /* whether any majority may close a set, whose voters are then owed */
 #endif
+#ifndef DATES
+#define DATES 0    /* whether debts have dates */
+#endif
 #ifndef CAUGHT
 #define CAUGHT 0   /* a mask of the peers that have been caught lying. They vote, and nothing is copied from them */
 #endif
@@ -64,6 +71,7 @@ typedef Peer {
 	unsigned named : 2;
 	unsigned open : 3; /* with named */
 	unsigned owed : 6; /* the sets' replicas, and then their voters */
+	unsigned gap : 4; /* the replicas whose present leases end before its date, and then whether the post is before it */
 	bit rooted;
 	bit informed;
 	bit steady;
@@ -79,7 +87,7 @@ byte past[PEERS * SETS];
 byte changes, heard;
 bit saved, restarted, founded;
 
-hidden byte i, x, lists, wanted, debts, present, firm, unclosed, outvoted, infirm, anyRooted, anyHolds;
+hidden byte dates, passed, i, x, lists, wanted, debts, present, firm, unclosed, outvoted, infirm, anyRooted, anyHolds;
 
 #define me peer[_pid]
 
@@ -121,6 +129,7 @@ inline gather() {
 		:: else
 		fi
 	}
+	passed = wanted;
 	wanted = (rule(OWE_THE_NAMED) -> wanted : wanted & ~one(me.named) | copied(me.named) << me.named) | debts;
 	for (i : 0 .. PEERS - 1) {
 		anyHolds = anyHolds | (has(heard, i) && !caught(i) && peer[i].holds && (has(wanted, i) || peer[i].rooted && rule(COPY_THE_ROOTED)))
@@ -154,6 +163,21 @@ inline oweVoters() {
 	}
 }
 
+inline dateDebts() {
+	dates = me.gap;
+	for (x : 0 .. PEERS - 1) {
+		dates = dates | (has(heard, x) && rule(DATES_TRAVEL) -> peer[x].gap : 0);
+		if
+		:: x < SETS && has(passed, x) && !paid(x) && (x == me.named -> rule(DATE_THE_NAMED) : rule(DATE_THE_CLOSING)) ->
+			dates = dates | (rule(DATES_OVERHANG) -> 7 : 0) | saved << SETS
+		:: else
+		fi
+	}
+	me.gap = (me.owed -> dates : 0);
+	for (x : 0 .. PEERS - 1) { peer[x].gap = peer[x].gap & ~(_pid == me.named -> one(_pid) : 0) }
+	assert(has(me.gap, SETS) || me.holds || !saved)
+}
+
 inline renew() {
 	gather(); countVotes();
 	if
@@ -171,7 +195,8 @@ inline renew() {
 			past[x] = past[x] | (has(peer[x / SETS].open, x % SETS) && x % SETS != peer[x / SETS].named -> one(_pid) : 0)
 		}
 		printf("peer %d renews set %d from group %d, owing %d\n", _pid, me.named, heard, me.owed);
-		assert(me.owed != 0 || me.holds || !saved)
+		assert(me.owed != 0 || me.holds || !saved);
+		if :: DATES -> dateDebts() :: else fi
 	:: else
 	fi;
 	heard = 0
@@ -211,12 +236,17 @@ end:	do
 		d_step { renew(); skip }
 	}
 
-	:: d_step { !saved && settled(_pid, _pid) -> me.holds = 1; saved = 1; printf("peer %d saves the post\n", _pid) }
+	:: d_step {
+		!saved && settled(_pid, _pid) ->
+		me.holds = 1; saved = 1;
+		for (x : 0 .. PEERS - 1) { peer[x].gap = has(peer[x].gap, _pid) << SETS }
+		printf("peer %d saves the post\n", _pid)
+	}
 
 	:: d_step {
 		me.named != _pid && settled(me.named, me.named) && entrusted(0) && entrusted(1) && entrusted(2) &&
 		(me.open != one(me.named) || !me.rooted) && (me.owed == 0 || peer[me.named].owed == 0) ->
-		me.open = one(me.named); me.owed = 0; me.rooted = 0; me.informed = 1;
+		me.open = one(me.named); me.owed = 0; me.gap = 0; me.rooted = 0; me.informed = 1;
 		me.holds = me.holds && (peer[me.named].owed != 0 || !peer[me.named].holds) && rule(KEEP_WHILE_OWED);
 		forgetOwnDates(); endLease();
 		printf("peer %d leaves its past to peer %d\n", _pid, me.named)

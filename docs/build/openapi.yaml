@@ -414,6 +414,17 @@ paths:
         "202": {description: The word is on disk, content: {application/json: {schema: {$ref: "#/components/schemas/Retirement"}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/peers/accept-loss:
+    post:
+      operationId: acceptLoss
+      summary: Accept that posts may have been lost with the members that are missing now
+      description: >-
+        It takes effect in a range once most of its replicas have been told. Answers then name the loss,
+        and are no longer partial for it. A peer that stores no shards refuses (409).
+      responses:
+        "202": {description: The peer has taken the word, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/export:
     get:
       operationId: export
@@ -894,7 +905,8 @@ components:
       type: object
       required: [partial, next, took_ms, shards]
       properties:
-        partial: {type: boolean, description: "The page may lack a result: a shard is missing, or time ran out."}
+        partial: {type: boolean, description: "The page may lack a result: a shard is missing or has lost posts, or time ran out."}
+        lost: {type: boolean, description: "It is partial only for a shard's lost posts, so asking again will not help."}
         next: {type: string, nullable: true, description: "The cursor of the next page. An empty partial page can have one: stop or wait there."}
         took_ms: {type: number}
         shards:
@@ -907,6 +919,8 @@ components:
               state: {type: string, enum: [responded, missing, skipped]}
               responders: {$ref: "#/components/schemas/Keys"}
               covered: {type: boolean}
+              gap_until: {type: string, format: date-time, description: "Posts dated up to then may be lacking, and deleted ones may show. Newer ones are complete."}
+              gap: {type: string, enum: [unreachable, lost, accepted], description: "Why, if there is a `gap_until`."}
 
     PostAnswer:
       allOf:

@@ -24,6 +24,9 @@ type Peer interface {
 	// Retire gives the operator's word that some members, named by key or address, are gone for good. It takes effect
 	// once most of the storing peers that are left have had it. It fails with ErrConflict if one still answers.
 	Retire(ctx context.Context, peers []string) error
+	// AcceptLoss gives the operator's word that answers need not be partial for the posts that may have been lost
+	// so far. It takes effect in a range once most of its replicas have had it.
+	AcceptLoss(ctx context.Context) error
 	// Invite returns an invitation to this network, which names some running members, or else the given HOST:PORTs.
 	Invite(ctx context.Context, addresses ...string) (Invitation, error)
 
@@ -216,8 +219,10 @@ type Request struct {
 // Answer is one page of verified results, with an account of who answered.
 type Answer[T any] struct {
 	Results []T `json:"results"`
-	// Partial means that the page may lack a result: a shard is missing, or time ran out.
+	// Partial means that the page may lack a result: a shard is missing or has lost posts, or time ran out.
 	Partial bool `json:"partial"`
+	// Lost means that it is partial only for a shard's GapLost, so that asking again will not help.
+	Lost bool `json:"lost,omitempty"`
 	// Next continues the search, and is nil at its end.
 	Next   *string       `json:"next"`
 	TookMS float64       `json:"took_ms"`
@@ -245,6 +250,9 @@ type ShardAnswer struct {
 	Responders []string   `json:"responders"`
 	// Covered is set on a missing shard when another responded, so that nothing is lacking.
 	Covered bool `json:"covered"`
+	// GapUntil is set if posts dated up to then may be lacking, and deleted ones may show. Newer ones are complete.
+	GapUntil time.Time `json:"gap_until,omitzero"`
+	Gap      GapKind   `json:"gap,omitempty"`
 }
 
 // Post is a search result. Signature is Author's Ed25519 signature of Signed, which holds Text and Labels verbatim.

@@ -24,12 +24,19 @@ type Exported struct {
 
 var errExportPartial = Errorf(ErrUnavailable, "too few replicas answer, so the export may lack posts; try again later")
 
+var errExportLost = Errorf(ErrUnavailable, "the export has all that is left, but the network may have lost some posts")
+
 // Export writes an identity's saved posts as JSON lines, newest first, and returns their number.
 // as is a local name, or any key. After an error the lines are true, but may not be all.
 func Export(ctx context.Context, peer Peer, as string, w io.Writer) (posts int, err error) {
+	var lost error
 	search := func(ctx context.Context, request Request) (Answer[Post], error) {
 		request.As = as
-		return peer.Search(ctx, request)
+		answer, err := peer.Search(ctx, request)
+		if answer.Lost {
+			lost = errExportLost
+		}
+		return answer, err
 	}
 	request := Request{Query: "from:me", Unmuted: true}
 	for page, err := range wholePages(ctx, search, request, exportPatience, errExportPartial) {
@@ -44,7 +51,7 @@ func Export(ctx context.Context, peer Peer, as string, w io.Writer) (posts int, 
 			posts++
 		}
 	}
-	return posts, nil
+	return posts, lost
 }
 
 func writeExported(w io.Writer, post Post) error {

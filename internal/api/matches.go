@@ -16,8 +16,8 @@ type Searcher func(context.Context, Request) (Answer[Post], error)
 // A page that fails is asked for again at a quarter of its size, so the fourth try is for one post.
 const pageShrinks, triesDownToOne = 4, 4
 
-// wholePages gives the results of a request, page by page. It takes none from a partial page, which may show a
-// deleted post. Once so many tries in a row have got no further, a second apart, it ends with ifPartial.
+// wholePages gives the results of a request, page by page. It takes none from an unsettled page, which may show
+// a deleted post. Once so many tries in a row have got no further, a second apart, it ends with ifPartial.
 func wholePages(
 	ctx context.Context, search Searcher, request Request, tries int, ifPartial error,
 ) iter.Seq2[[]Post, error] {
@@ -27,7 +27,7 @@ func wholePages(
 			again := time.Now().Add(time.Second)
 			page, err := search(ctx, request)
 			movesOn := len(page.Results) == 0 && page.Next != nil && *page.Next != request.Cursor
-			if err == nil && (!page.Partial || movesOn) {
+			if err == nil && (!page.Unsettled() || movesOn) {
 				if !yield(page.Results, nil) || page.Next == nil {
 					return
 				}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/peerid"
@@ -46,7 +47,7 @@ func (n *Node) Retire(ctx context.Context, names []string) error {
 	case len(names) == 0:
 		return api.Errorf(api.ErrInvalid, "name at least one member")
 	case len(known) == 0:
-		return api.Errorf(api.ErrConflict, "this peer stores no shards, so it has no say; tell the storing peers")
+		return errNoSay
 	}
 	var gone []peerid.Peer
 	for _, name := range names {
@@ -65,6 +66,17 @@ func (n *Node) Retire(ctx context.Context, names []string) error {
 	}
 	return err
 }
+
+// AcceptLoss takes the operator's word that answers need not be partial for what may have been lost so far.
+func (n *Node) AcceptLoss(context.Context) error {
+	if n.replica == nil {
+		return errNoSay
+	}
+	n.replica.AcceptLosses()
+	return nil
+}
+
+var errNoSay = api.Errorf(api.ErrConflict, "this peer stores no shards, so it has no say; tell the storing peers")
 
 // findMember takes a key, its start or an address. It returns each place that the member has had.
 func findMember(known []standing.Entry, name string) (named []peerid.Peer, err error) {
@@ -122,8 +134,20 @@ func (n *Node) lossProblems(ctx context.Context) []api.Problem {
 	return []api.Problem{problem}
 }
 
-const nothingToRetire = "Nothing. Where posts may have been lost with retired peers or restored folders, " +
-	"the mark lapses after a day."
+const acceptAdvice = "run 'murmur accept-loss' on most of the storing peers."
+
+const nothingToRetire = "Posts may have been lost with retired peers or restored folders. " +
+	"To go on without them, " + acceptAdvice
+
+// lostPosts reports a loss in one of the peer's ranges, up to a Unix time.
+func lostPosts(until int64) api.Problem {
+	return api.Problem{
+		Code: "posts_lost",
+		Message: fmt.Sprintf("Posts from before %s may have been lost with members that have not returned, "+
+			"so answers that reach back that far are partial.", time.Unix(until, 0).UTC().Format(time.RFC3339)),
+		Advice: "Start those members, with their folders. If they are gone for good, " + acceptAdvice,
+	}
+}
 
 func lossAdvice(level standing.Level, absent map[standing.Presence][]peerid.Peer) string {
 	missing, advice := slices.Concat(absent[standing.Absent], absent[standing.Retiring]), ""

@@ -150,6 +150,9 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 				short.Copies, short.Replicas, fraction(short.Lo), fraction(short.Hi)),
 			"Kill no peer, and remove no stopped peer's folder, until this has passed.")
 	}
+	if health.LostUntil != 0 {
+		problems = append(problems, lostPosts(health.LostUntil))
+	}
 	report(role == api.Storing && o.Sizes().Members < 3, "too_few_peers",
 		"The network has fewer than three storing peers, so posts stay pending, and answers may be marked partial.",
 		"Start more peers with --join.")

@@ -102,7 +102,8 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	addGroup(root, "Run peers:",
-		upCommand(), nodeCommand(), markLatestCommand(), statusCommand(), inviteCommand(), peersCommand(), retireCommand())
+		upCommand(), nodeCommand(), markLatestCommand(), statusCommand(), inviteCommand(), peersCommand(), retireCommand(),
+		acceptLossCommand())
 	addGroup(root, "Use a running peer:",
 		searchCommand(), peopleCommand(), trendingCommand(),
 		postCommand(), receiptCommand(), showCommand(), deleteCommand(), pendingCommand(), cancelCommand(),

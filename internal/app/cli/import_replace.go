@@ -120,7 +120,7 @@ func (im *importer) isDeletedSince(ctx context.Context, p plan) (bool, error) {
 
 func (im *importer) shows(ctx context.Context, id string) (bool, error) {
 	answer, err := im.peer.Post(ctx, id)
-	if err != nil || answer.Partial {
+	if err != nil || answer.Unsettled() {
 		return false, cmp.Or(err, errCannotTell)
 	}
 	return len(answer.Results) > 0, nil

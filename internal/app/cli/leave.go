@@ -184,7 +184,7 @@ func (s *session) checkRemoved(ctx context.Context, key string) error {
 		return err
 	case len(answer.Results) > 0:
 		return errors.New("the identity stays, since its profile is still there. To leave, run this again. To stay, cancel its purge in 'murmur pending'")
-	case answer.Partial:
+	case answer.Unsettled():
 		return api.Errorf(api.ErrConflict, "too few replicas answer to tell whether the profile is gone")
 	}
 	return nil

@@ -63,3 +63,27 @@ sides would go on, and each would lack the other's posts without saying so.`,
 		})
 	})
 }
+
+func acceptLossCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "accept-loss",
+		Short: "Accept that posts may have been lost with missing members",
+		Long: `Accept that posts may have been lost with the members that are missing now.
+
+Answers that reach back to such a loss are partial until enough of those members return.
+Once it is accepted they still name its date, but are no longer partial, and nothing
+waits for those members. If they return after all, their posts are found again.
+
+Run it on most of the storing peers, and after 'murmur retire' if 'murmur status' asks for that.`,
+		Args: cobra.NoArgs,
+	}
+	return withPeer(cmd, func(ctx context.Context, s *session, _ []string) error {
+		if err := s.peer.AcceptLoss(ctx); err != nil {
+			return err
+		}
+		return s.show(struct{}{}, func() {
+			fmt.Fprintln(s.out, "accepted")
+			fmt.Fprintln(s.notes, "Tell the other storing peers too. 'murmur status' shows when it has taken effect.")
+		})
+	})
+}

@@ -123,6 +123,12 @@ func pageFlags(cmd *cobra.Command) func(query string) (api.Request, error) {
 	}
 }
 
+var gapNotes = map[api.GapKind]string{
+	api.GapUnreachable: "Partial: some replicas are out of reach, so matches from before %s may be missing.\n",
+	api.GapLost:        "Partial: some replicas were lost, and matches from before %s may be lost with them.\n",
+	api.GapAccepted:    "Matches from before %s may have been lost.\n",
+}
+
 // showAnswer prints the results and says how far they can be trusted. An empty page for which
 // no shard responded is a failure: nobody knows whether anything matches.
 func showAnswer[T any](s *session, answer api.Answer[T], printResults func([]T)) error {
@@ -141,7 +147,10 @@ func showAnswer[T any](s *session, answer api.Answer[T], printResults func([]T))
 			fmt.Fprintf(s.notes, "These have results: '%s'.\n", text.Printable(strings.Join(answer.Suggestions, "', '")))
 		}
 		fmt.Fprintf(s.notes, "%s in %.0f ms. Shards: %s.\n", count(len(answer.Results), "result"), answer.TookMS, describeShards(answer.Shards))
+		until, gap := answer.Gap()
 		switch {
+		case gap != "" && (gap == api.GapUnreachable || !answer.Unsettled()):
+			fmt.Fprintf(s.notes, gapNotes[gap], until.Local().Format(time.DateTime))
 		case uncovered:
 			fmt.Fprintln(s.notes, "Partial: too few replicas answered, so there may be more matches.")
 		case answer.Partial:

@@ -25,6 +25,16 @@ func (h *handler) retire(ctx context.Context, request retireRequest) (int, any, 
 	return http.StatusAccepted, request, h.Peer.Retire(ctx, request.Peers)
 }
 
+func (h *handler) acceptLoss(r *http.Request) (int, any, error) {
+	return http.StatusAccepted, struct{}{}, h.Peer.AcceptLoss(r.Context())
+}
+
+// AcceptLoss implements api.Peer.
+func (c *Client) AcceptLoss(ctx context.Context) error {
+	_, err := Call[struct{}](ctx, c, http.MethodPost, "/v1/peers/accept-loss", nil)
+	return err
+}
+
 // Peers implements api.Peer.
 func (c *Client) Peers(ctx context.Context) ([]api.Member, error) {
 	reply, err := Call[peersReply](ctx, c, http.MethodGet, "/v1/peers", nil)

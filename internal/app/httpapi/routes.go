@@ -12,6 +12,7 @@ func (h *handler) peerRoutes() map[string]Route {
 		"GET /v1/status":                   h.status,
 		"GET /v1/peers":                    h.peers,
 		"POST /v1/peers/retire":            withBody(h.retire),
+		"POST /v1/peers/accept-loss":       h.acceptLoss,
 		"POST /v1/invitations":             withBody(h.invite),
 		"GET /v1/identities":               h.identities,
 		"POST /v1/identities":              withBody(h.createIdentity),

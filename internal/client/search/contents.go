@@ -20,6 +20,7 @@ func (r *Reader) RecordsIn(
 	s := &scan{Reader: r, home: home, want: api.MaxLimit, proofs: true, hints: &hints{}}
 	s.pool = r.newPool(home, everything, posting.ID{}, high)
 	covered := s.coverFrom(ctx, posting.ID{}, high, in)
+	covered.settleGap()
 	s.weighTestimony(&covered)
 	records = s.pool.versions(covered.floor, func(version) bool { return true })
 	return records, covered.floor, covered.progressed && !covered.doubtful

@@ -8,6 +8,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/hot"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // knownAuthors is how many cards a reader remembers. A thread has few authors.
@@ -41,6 +42,10 @@ func (r *Reader) Post(ctx context.Context, id posting.ID) (api.Answer[api.Post],
 			answer.Shards[i].Covered, answer.Partial = i+1 < len(answer.Shards) && answer.Shards[i+1].State != api.Missing, true
 		}
 	}
+	if len(answer.Shards) > 1 { // a card that is found lacks nothing
+		nameGap(&answer.Shards[0], wire.Gap{})
+	}
+	answer.MarkLosses()
 	answer.TookMS = millisecondsSince(start)
 	return answer, ctx.Err()
 }

@@ -161,9 +161,9 @@ func onePerTerm(accounts []api.ShardAnswer) (kept []api.ShardAnswer) {
 	weight := func(a api.ShardAnswer) int {
 		switch {
 		case a.State == api.Missing && !a.Covered:
-			return 3
+			return 4 + btoi(a.Gap == "")
 		case a.State == api.Responded:
-			return 2
+			return 2 + btoi(a.Gap != "")
 		}
 		return btoi(a.State == api.Missing)
 	}

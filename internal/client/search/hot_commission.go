@@ -59,7 +59,7 @@ func (r *Reader) Commissioned(ctx context.Context, order Commission) Report {
 		}
 	}
 	page.Tombstones = p.versions(page.Floor, func(v version) bool { return v.Kind == posting.Tombstone })
-	return Report{Page: page, Sure: !c.doubtful, Finished: c.finished}
+	return Report{Page: page, Sure: !c.doubtful && c.gap.Kind != wire.GapLost, Finished: c.finished}
 }
 
 // Verified returns what a relay has sent, of which some records were held already, with its votes not yet counted.
@@ -87,7 +87,7 @@ func (p *progress) readOwnCopy(ctx context.Context) {
 	page := g.ranked([]pageAnswer{{Body: reply.Body}})[0].Body
 	got := gathered{
 		floor: page.Floor, handovers: page.Handovers, folded: page.Folded, marks: page.Marks, scanned: int(page.Scanned),
-		responders: []peerid.ID{self.ID}, asOf: g.Now.Add(-time.Duration(page.AgeMS) * time.Millisecond),
+		gap: page.Gap, responders: []peerid.ID{self.ID}, asOf: g.Now.Add(-time.Duration(page.AgeMS) * time.Millisecond),
 	}
 	if !page.Unmarked.IsZero() {
 		got.unmarked = []unmarkedPage{g.unmarked(&page)}

@@ -40,6 +40,8 @@ type gathered struct {
 	// doubtful says that it cannot be vouched for, and doubters how many pages say so.
 	doubtful bool
 	doubters int
+	// gap is what the shard may lack all the same.
+	gap wire.Gap
 	support
 	// contested says that just four pages deny a hand-over that another shows.
 	contested bool
@@ -92,10 +94,10 @@ func (g *gather) merge() gathered {
 		return gathered{flaw: noQuorum}
 	}
 	heard := g.ranked(answers)
-	pages, sure := heard, without(heard, func(p rankedPage) bool { return p.Body.Partial })
-	doubtful := !g.convincing(sure, len(sure))
+	pages, sure := heard, without(heard, func(p rankedPage) bool { return p.Body.IsUndated() })
+	doubtful, gap, gapAgreed := !g.convincing(sure, len(sure)), wire.Gap{}, true
 	if !doubtful {
-		pages = sure
+		pages, gap, gapAgreed = g.leastGap(sure)
 	}
 	got, isConfirmed := g.bestOf(pages, doubtful)
 	has := func(f flaw, found bool) {
@@ -104,12 +106,12 @@ func (g *gather) merge() gathered {
 		}
 	}
 	for _, p := range heard {
-		if p.Body.Partial && !doubtful { // liars can deny it a lease, but not what it knows of deletes
+		if p.Body.MayLack() && !doubtful { // liars can deny it a lease, but not what it knows of deletes
 			got.marks = append(got.marks, p.Body.Marks...)
 		}
 	}
 	dissent := slices.ContainsFunc(heard, g.dissents)
-	got.responders, got.doubters = respondersOf(answers), len(answers)-len(sure)
+	got.responders, got.doubters, got.gap = respondersOf(answers), len(answers)-len(sure), gap
 	// A peer that will not send what it refers to is a liar, unless many are too busy to.
 	got.doubtful = !isConfirmed || dissent && g.Link.Strained
 	got.lagging = doubtful && slices.ContainsFunc(heard, func(p rankedPage) bool { return p.Body.ReaderLags })
@@ -119,7 +121,7 @@ func (g *gather) merge() gathered {
 	has(bare, g.isBare(got))
 	has(lapsed, doubtful)
 	has(short, dissent)
-	has(unconfirmed, !doubtful && !isConfirmed)
+	has(unconfirmed, !doubtful && !(isConfirmed && gapAgreed))
 	has(doubted, doubtful && got.doubters < ring.Quorum)
 	return got
 }

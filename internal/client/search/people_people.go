@@ -53,7 +53,7 @@ func (r *Reader) People(ctx context.Context, request api.Request, me Me) (answer
 	if answer.Partial = s.partial || s.at.gapped || !all || len(shown) < len(s.page); more {
 		answer.Next = s.at.encode(s.lists)
 	}
-	if request.Cursor == "" && !answer.Partial {
+	if answer.MarkLosses(); request.Cursor == "" && !answer.Partial {
 		r.acquaint(met, s.unmistakable(shown)...)
 	}
 	answer.TookMS = millisecondsSince(start)
@@ -130,7 +130,7 @@ func (s *peopleSearch) promotesAt(list int) bool { return list == 0 || !s.lists[
 
 // account notes that the page rests on a stretch.
 func (s *peopleSearch) account(list int, got stretch) *stretch {
-	if s.accounts[list].State != api.Missing {
+	if was := s.accounts[list]; was.State != api.Missing && (was.Gap == "" || !got.whole()) {
 		s.accounts[list] = shardAnswer(s.lists[list].Term, got.coverage)
 	}
 	s.partial = s.partial || !got.whole()

@@ -30,6 +30,7 @@ func (r *Reader) Profile(ctx context.Context, key posting.Key) (answer api.Answe
 	async.Receive(within, noted)
 	answer.Results, answer.Partial = r.profilesOf(shown), !covered.whole() || !all
 	answer.Shards, answer.TookMS = []api.ShardAnswer{shardAnswer(term, covered)}, millisecondsSince(start)
+	answer.MarkLosses()
 	return answer, ctx.Err()
 }
 

@@ -45,9 +45,9 @@ func (r *Reader) readStretch(ctx context.Context, list shard.List, from bookmark
 	for high := from.high; ; high, _ = s.floor.Previous() {
 		pool := r.newPool(list.Shard, matcher, from.low, high)
 		pool.upgrade = r.newestSeen
-		doubtful := s.doubtful
+		doubtful, gap := s.doubtful, s.gap
 		s.coverage = r.scanPeople(ctx, list.Shard, pool, min(want, maxStretch), from == listStart)
-		if s.doubtful = s.doubtful || doubtful; !s.progressed {
+		if s.doubtful, s.gap = s.doubtful || doubtful, joinGaps(s.gap, gap); !s.progressed {
 			s.floor = from.low // whatever has arrived
 		}
 		s.doubtful = !r.addUnlisted(ctx, pool, s.floor) || s.doubtful

@@ -144,6 +144,7 @@ func unasked(query *text.Query, sure bool) finder {
 // run finds posts, and accounts for the usernames too.
 func (p plan) run(ctx context.Context, q quest) finding {
 	f := p.find(ctx, q)
+	f.passLosses(q.want)
 	f.shards, f.doubtful = slices.Concat(f.shards, p.names), f.doubtful || !p.sure
 	for i := range f.shards {
 		// A shard that was covered in one part does not make up for what another lacks.

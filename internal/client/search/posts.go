@@ -83,6 +83,7 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 		answer.Next = next.encode(search.String())
 	}
 	answer.Partial, answer.Shards, answer.TookMS = found.partial() || at.gapped, found.shards, millisecondsSince(start)
+	answer.MarkLosses()
 	return answer, ctx.Err()
 }
 
@@ -106,6 +107,9 @@ func (r *Reader) anyTerm(matcher *shard.Matcher, query *text.Query, hidden func(
 			account := skipped(c.Term)
 			if c.started > 0 && (c.started < best.started || c.coverage.responded || !best.coverage.responded) {
 				account = shardAnswer(c.Term, c.coverage)
+			}
+			if c != best { // the results are not from its shard
+				nameGap(&account, wire.Gap{})
 			}
 			account.Covered = account.State == api.Missing && f.sure()
 			f.shards = append(f.shards, account)
@@ -233,7 +237,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 				begun <- contenders[1] // beside the first, which has not failed
 			}
 		case c := <-done:
-			if running--; c.coverage.whole() {
+			if running--; c.coverage.whole() && c.coverage.gap.Kind != wire.GapLost {
 				winner = c
 			} else if running == 0 {
 				startNext()
@@ -249,6 +253,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 		return cmp.Or(
 			prefer(a.coverage.progressed && !a.coverage.doubtful, b.coverage.progressed && !b.coverage.doubtful),
 			prefer(a.coverage.progressed, b.coverage.progressed),
+			prefer(a.coverage.gap.Kind != wire.NoGap, b.coverage.gap.Kind != wire.NoGap),
 			a.coverage.floor.Compare(b.coverage.floor))
 	})
 	for _, c := range contenders[:started] {

@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/hot"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // progress is the state of a scan between two bounds.
@@ -74,10 +75,11 @@ func (s *scan) coverFrom(ctx context.Context, low, high posting.ID, shards ...sh
 			}
 			told = nil
 		case <-patience:
+			gap := p.gap // which may matter again further down
 			if p.settle(); p.finished {
 				return p.coverage
 			}
-			patience = nil
+			patience, p.gap = nil, gap
 		}
 	}
 	p.settle()
@@ -169,9 +171,10 @@ func (p *progress) isCurrent() bool {
 
 // settle makes do with such a page, so that one slow lane, or the home, holds up nobody.
 func (p *progress) settle() {
-	if floor, ok := p.provenFloor(); ok && !p.whole() {
+	p.passGap()
+	if floor, ok := p.provenFloor(); ok && (!p.whole() || p.gap.Kind != wire.NoGap) {
 		p.coverage.floor, p.asOf = floor, hot.BeforeAnyFrom(floor, time.Now(), p.Verifier.Now())
-		p.progressed, p.finished, p.doubtful = true, true, false
+		p.progressed, p.finished, p.doubtful, p.gap = true, true, false, wire.Gap{}
 	}
 }
 
@@ -244,6 +247,7 @@ func (p *progress) take(got reading) bool {
 	if p.unstuck != nil && !p.doubtful {
 		p.unstuck()
 	}
+	p.gap = joinGaps(p.gap, got.gap)
 	p.marks.add(got.from.shard, got.marks)
 	p.marking[got.from.shard] = p.marking[got.from.shard].with(got)
 	p.hear(got.testimony)

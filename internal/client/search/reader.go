@@ -176,6 +176,7 @@ func shardAnswer(term shard.Term, c coverage) api.ShardAnswer {
 	if c.responded && !c.doubtful {
 		answer.State = api.Responded
 	}
+	nameGap(&answer, c.gap)
 	for _, id := range c.responders {
 		answer.Responders = append(answer.Responders, id.String())
 	}

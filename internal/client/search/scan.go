@@ -107,6 +107,8 @@ type coverage struct {
 	floor                posting.ID
 	// doubtful says that some of that rests on replicas that may lack posts.
 	doubtful bool
+	// gap is what its shards may lack from floor upwards.
+	gap wire.Gap
 	// asOf is the time before which the posts that it vouches for were saved.
 	asOf time.Time
 	// advised are the relays that contacts named, and metBusy says that a peer was too busy to send the first page.
@@ -133,7 +135,7 @@ type coverage struct {
 	listed bool
 }
 
-func (c coverage) whole() bool { return c.finished && !c.doubtful }
+func (c coverage) whole() bool { return c.finished && !c.doubtful && !c.awaitsGap() }
 
 func (c coverage) lowestShown(p *pool) posting.ID {
 	if c.progressed {
@@ -186,7 +188,7 @@ func (s *scan) run(ctx context.Context) coverage {
 		below, _ := c.floor.Previous()
 		rest := &scan{Reader: s.Reader, home: s.home, pool: s.pool, want: s.want, slack: s.slack, proofs: true, hints: s.hints, ration: s.ration}
 		more := rest.coverFrom(ctx, s.pool.low, below)
-		if c.finished, c.doubtful = more.finished, more.doubtful; more.progressed {
+		if c.finished, c.doubtful, c.gap = more.finished, more.doubtful, joinGaps(c.gap, more.gap); more.progressed {
 			c.floor = more.floor
 		}
 		c.hear(more.testimony)
@@ -194,6 +196,7 @@ func (s *scan) run(ctx context.Context) coverage {
 		c.doubtful = c.doubtful || len(c.disputed) > 0
 	}
 	s.weighTestimony(&c)
+	c.settleGap()
 	return c
 }
 
@@ -282,7 +285,7 @@ func (s *scan) settleDisputes(ctx context.Context, c coverage) []*posting.Record
 	proven := proof.coverFrom(ctx, disputed[len(disputed)-1].ID, disputed[0].ID, markers...)
 	proof.weighTestimony(&proven)
 	// An answer that is flagged anyway can do with doubtful pages, or one liar could empty it for as long as the doubt lasts.
-	if proven.whole() || proven.finished && c.doubtful {
+	if proven.whole() || proven.finished && (c.doubtful || c.awaitsGap()) {
 		return nil
 	}
 	return disputed

@@ -2,8 +2,8 @@ package lease
 
 import "time"
 
-// A partial mark ends after a day in which the lost could have returned. Nobody can return to replicas
-// that are switched off, asleep or cut off, so the date alone does not end it.
+// A range waits a day for the lost to return, and then keeps a Loss. Nobody can return to replicas
+// that are switched off, asleep or cut off, so the date alone does not end the wait.
 
 // waitGrain is how far a wait gets before that is worth a sync, or a new report.
 const waitGrain = 10 * time.Minute
@@ -42,16 +42,15 @@ func (h *History) countWaits(reports []Report) {
 	}
 }
 
-// Age ends a doubt or a break whose day is over: the lost replicas then count as crashed.
-func (s State) Age(wall time.Time) State {
-	if s.DoubtUntil != 0 && wall.Unix() >= s.DoubtUntil && s.Waited.Doubt >= DoubtLasts {
-		s.Owed, s.Forced, s.DoubtUntil, s.Waited.Doubt, s.Rooted, s.Proven = nil, nil, 0, 0, true, s.Active
+// Overdue reports whether the peer has waited its day. With a doubt, a later break does not lengthen that.
+func (h *History) Overdue(wall time.Time) bool {
+	if h.DoubtUntil != 0 {
+		return wall.Unix() >= h.DoubtUntil && h.Waited.Doubt >= DoubtLasts
 	}
-	if wall.Unix() >= s.BrokenUntil && s.Waited.Broken >= DoubtLasts {
-		s.BrokenUntil, s.Waited.Broken, s.OnlySplit = 0, 0, false
-	}
-	if !s.Partial() {
-		s.SureAt = 0
-	}
-	return s
+	return h.BrokenUntil != 0 && wall.Unix() >= h.BrokenUntil && h.Waited.Broken >= DoubtLasts
+}
+
+// WaitsSince returns the Unix time at which the peer last began to wait.
+func (h *History) WaitsSince() int64 {
+	return max(h.DoubtUntil, h.BrokenUntil) - int64(DoubtLasts/time.Second)
 }

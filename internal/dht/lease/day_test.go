@@ -5,15 +5,15 @@ import (
 	"time"
 )
 
-func TestADateAloneEndsNoMark(t *testing.T) {
+func TestADateAloneEndsNoWait(t *testing.T) {
 	doubting := State{Named: newSet, History: History{DoubtUntil: noon.Unix(), Active: true}}
 	for name, s := range map[string]State{"doubt": doubting, "break": broken} {
 		s = s.Wait(DoubtLasts - time.Second)
-		if s = s.Age(noon.Add(100 * DoubtLasts)); !s.Partial() {
-			t.Errorf("a %s ends before replicas have run for a day", name)
+		if s.Overdue(noon.Add(100 * DoubtLasts)) {
+			t.Errorf("the wait for a %s ends before replicas have run for a day", name)
 		}
-		if s = s.Wait(time.Second).Age(noon.Add(100 * DoubtLasts)); s.Partial() {
-			t.Errorf("a %s outlasts its day", name)
+		if s = s.Wait(time.Second); !s.Overdue(noon.Add(100 * DoubtLasts)) {
+			t.Errorf("the wait for a %s outlasts its day", name)
 		}
 	}
 }

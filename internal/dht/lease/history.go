@@ -16,14 +16,14 @@ type History struct {
 	Owed []Set
 	// Rooted means that every write since the founding is here, or went to a set listed or named.
 	Rooted bool
-	// DoubtUntil is the Unix time until which answers are partial, after a set was passed over; else 0.
+	// DoubtUntil is the Unix time until which it waits for a set that was passed over; else 0.
 	DoubtUntil int64
 	// Proven and Active mean that since it last started, with a disk that might be an old one,
 	// the peer has caught up with all writes, or with all but those of the sets passed over.
 	Proven, Active bool
 	// ProvenIn is, until it is Proven again, the last run in which it was.
 	ProvenIn uint32 `cbor:"-"`
-	// BrokenUntil is the Unix time until which answers are partial, because other peers may have re-formed
+	// BrokenUntil is the Unix time until which it waits for other peers, who may have re-formed
 	// the set without this one's knowledge; else 0. Rooted then holds only of the writes before SureAt.
 	BrokenUntil int64 `cbor:"-"`
 	// OnlySplit says that the peer kept a majority throughout the break, so that no other side had one.
@@ -32,6 +32,9 @@ type History struct {
 	SureAt int64 `cbor:"-"`
 	// Waited holds each mark beyond its date, until replicas have been running for a day of it.
 	Waited Waits `cbor:"-"`
+	// Gaps date the two marks, and Loss is what is left of those whose wait is over.
+	Gaps Gaps `cbor:"-"`
+	Loss Loss `cbor:"-"`
 	// Forced are sets that were passed over without most of their voters. They may be going on beyond a cut.
 	Forced []Set `cbor:"-"`
 	// Informed is what a voter with no copy has in place of Rooted: every write since the founding
@@ -53,7 +56,7 @@ func (h History) Shifted(by time.Duration) History {
 	return h
 }
 
-// Partial reports whether saved writes may be lacking in spite of a lease.
+// Partial reports whether the peer waits for others who may hold saved writes that it lacks, in spite of a lease.
 func (h *History) Partial() bool { return h.DoubtUntil != 0 || h.BrokenUntil != 0 }
 
 // State is a peer's standing in one stretch of the ring.
@@ -146,7 +149,7 @@ func (h *History) lists(s Set) bool {
 	return slices.ContainsFunc(h.Open, s.sameReplicas) || covers(h.Owed, s.Replicas())
 }
 
-// doubt marks answers partial for a day, for a set that has been out of reach for some time.
+// doubt begins a day's wait for a set that has been out of reach for some time.
 func (h *History) doubt(wall time.Time, stuck time.Duration) {
 	h.SureAt = earlier(h.RollSince(), wall.Add(-stuck-Term).Unix())
 	h.DoubtUntil = wall.Add(DoubtLasts).Unix()
@@ -157,12 +160,13 @@ func (h *History) Equal(other *History) bool {
 	return h.Rooted == other.Rooted && h.Informed == other.Informed && h.OnlySplit == other.OnlySplit &&
 		h.Proven == other.Proven && h.Active == other.Active && h.ProvenIn == other.ProvenIn &&
 		h.DoubtUntil == other.DoubtUntil && h.BrokenUntil == other.BrokenUntil && h.SureAt == other.SureAt &&
+		h.Gaps == other.Gaps && h.Loss.equal(&other.Loss) &&
 		slices.Equal(h.Left, other.Left) && slices.EqualFunc(h.Forced, other.Forced, Set.Same) &&
 		slices.EqualFunc(h.Open, other.Open, Set.Same) && slices.EqualFunc(h.Owed, other.Owed, Set.Same)
 }
 
 // String describes the history for a log.
 func (h *History) String() string {
-	return fmt.Sprintf("open %d, owed %d, forced %d, rooted %t, doubt %t, broken %t, proven %t",
-		len(h.Open), len(h.Owed), len(h.Forced), h.Rooted, h.DoubtUntil != 0, h.BrokenUntil != 0, h.Proven)
+	return fmt.Sprintf("open %d, owed %d, forced %d, rooted %t, doubt %t, broken %t, lost %t, proven %t",
+		len(h.Open), len(h.Owed), len(h.Forced), h.Rooted, h.DoubtUntil != 0, h.BrokenUntil != 0, h.Loss.Stands(), h.Proven)
 }

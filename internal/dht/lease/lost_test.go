@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"errors"
 	"math/big"
 	"reflect"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/ring"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 )
 
 const lastWrite = 1000
@@ -31,27 +29,25 @@ func survivors(saved bool) []voter {
 	return s.peers[ring.Replicas:]
 }
 
-// Any rule that keeps the flag for a lost post therefore keeps it, and the stop of writes, where nothing is lost.
+// Any rule that keeps the flag for a lost post therefore keeps it where nothing is lost.
 func TestSurvivorsCannotTellWhetherTheDeadHadSavedAPost(t *testing.T) {
 	if !reflect.DeepEqual(survivors(true), survivors(false)) {
 		t.Error("their states differ")
 	}
 }
 
-func TestKnownBugALostPostIsFlaggedOnlyForADay(t *testing.T) {
+func TestALostPostIsFlaggedForGood(t *testing.T) {
 	peers := survivors(true)
 	heir := peers[0]
 	if !heir.Partial() || slices.ContainsFunc(peers, func(p voter) bool { return p.writes.Bit(lastWrite) == 1 }) {
 		t.Fatalf("the post is not lost under a flag: %v", &heir.History)
 	}
-	aged := heir.Wait(DoubtLasts).Age(noon.Add(DoubtLasts))
-	if aged.Reformed() {
-		t.Fatal("in a large network the range would never save again")
+	roll := rollOf(storyPeers).without(span(0, ring.Replicas), noon.Unix(), ring.Replicas)
+	aged := heir.Wait(DoubtLasts).GiveUp(roll, noon.Add(DoubtLasts), Lost)
+	if aged.Reformed() || aged.Partial() {
+		t.Fatal("the range's writes would wait for ever")
 	}
-	knownbug.Always(t, func() error {
-		if !aged.Partial() {
-			return errors.New("a day later answers lack the post, with no flag")
-		}
-		return nil
-	})
+	if !aged.Loss.Stands() || aged.Loss.Until < noon.Unix() {
+		t.Errorf("a day later answers lack the post, with the mark %+v", aged.Loss)
+	}
 }

@@ -8,9 +8,13 @@ import "slices"
 // under a set that the copy never knew, so it does not matter what history they have of the range, if any.
 func restoredSince(present []Present, since int64, lone bool) (n int) {
 	for i := range present {
-		n += btoi(present[i].CopyUntil != 0 && present[i].CopyUntil >= since || present[i].fellBack(present, lone))
+		n += btoi(present[i].restoredSince(present, since, lone))
 	}
 	return n
+}
+
+func (p *Present) restoredSince(present []Present, since int64, lone bool) bool {
+	return p.CopyUntil != 0 && p.CopyUntil >= since || p.fellBack(present, lone)
 }
 
 // fellBack reports whether the caller or two others, or a lone other, know that p's disk has gone back in a run since the break.

@@ -132,7 +132,7 @@ func (d *demand) debts(group []Report) (owed []Set) {
 
 // outcome returns what becomes of a peer's history when it renews through a quorum of those that it has heard.
 func (d *demand) outcome(own History, self Self, group, heard []Report) History {
-	h := History{Rooted: d.in == unbroken, Proven: true, Active: true}
+	h := History{Rooted: d.in == unbroken, Proven: true, Active: true, Loss: own.Loss}
 	if d.in == unbroken {
 		return h
 	}

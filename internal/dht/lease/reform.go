@@ -8,6 +8,10 @@ import (
 // Reform gives up on the open sets without their voters' leave, and marks answers partial.
 // It needs reports from most of the named replicas.
 func (s State) Reform(self Self, reports []Report, wall time.Time, stuck time.Duration) (State, bool) {
+	s.Loss, reports = s.agreedLoss(reports, stuck), slices.Clone(reports)
+	for i := range reports {
+		reports[i] = s.withoutUnshared(reports[i])
+	}
 	replicas, own := s.Named.Replicas(), Report{From: self.ID, History: s.History, Memory: self.Memory}
 	group := slices.DeleteFunc(s.seconded(append([]Report{own}, reports...), stuck), func(r Report) bool {
 		return r.From != self.ID && (!replicas.Has(r.From) || r.Asked < s.Since)
@@ -24,20 +28,21 @@ func (s State) Reform(self Self, reports []Report, wall time.Time, stuck time.Du
 	s.force(group)
 	s.inherit(group)
 	s.doubt(wall, stuck)
+	s.Gaps.Doubt = 0 // until it renews
 	s.countWaits(group)
 	s.bound()
 	return s, true
 }
 
 // renewReformed renews among the replicas of a re-formed set, who need no other voters.
-func (s State) renewReformed(self Self, usable []Report, stuck time.Duration) (State, bool) {
+func (s State) renewReformed(self Self, usable []Report, now, stuck time.Duration) (State, bool) {
 	d := demand{named: s.Named, in: sinceReforming}
 	greatest := d.quorum(s.seconded(usable, stuck))
 	group := d.newestQuorum(greatest)
 	if !s.mayJoin(self.ID, group) {
 		return s, false
 	}
-	own := s.History
+	before := s
 	if group[0].From != self.ID {
 		s.Owed = union(s.Owed, replicasOf(s.Open)...)
 	}
@@ -46,7 +51,8 @@ func (s State) renewReformed(self Self, usable []Report, stuck time.Duration) (S
 	}
 	s.force(greatest)
 	s.inherit(group)
-	s.dateDebts(own, s.Named, greatest, usable, self.Wall)
+	s.dateDebts(before.History, s.Named, greatest, usable, self.Wall)
+	s.dateGaps(&before, d, greatest, self, now)
 	s.countWaits(usable)
 	s.AsOf = max(s.AsOf, group[len(group)-1].Asked)
 	s.bound()

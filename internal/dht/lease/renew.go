@@ -23,7 +23,7 @@ const (
 	Patience = 25 * time.Second
 	// Suspicion is how long it goes without one before it takes on a set that only one peer lists.
 	Suspicion = Patience + 2*Term
-	// DoubtLasts is how long answers stay partial when lost replicas never return.
+	// DoubtLasts is how long a range waits for lost replicas to return.
 	DoubtLasts = 24 * time.Hour
 )
 
@@ -64,6 +64,8 @@ type Self struct {
 	Doubled bool
 	// Ousted says that it is Whole, and that the members whom its sets have lost no longer are on its voters' word.
 	Ousted bool
+	// Alone says that, besides, no other side of a cut can have a standing.
+	Alone bool
 }
 
 // Renew advances the state as far as the reports allow, and says whether they sufficed. stuck is how
@@ -72,7 +74,8 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 	if now < s.Since {
 		return s, false
 	}
-	usable := s.usable(self, reports, now)
+	s.Loss = s.agreedLoss(reports, stuck)
+	before, usable := s, s.usable(self, reports, now)
 	voters, outrun := s.withLeave(self.ID, usable), false
 	for _, d := range s.demands(self, usable, stuck) {
 		if d.incurs && outrun {
@@ -88,6 +91,7 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 			continue
 		}
 		s.History = d.outcome(s.History, self, group, usable)
+		s.dateGaps(&before, d, group, self, now)
 		s.ballots = s.ballots.with(greatest, s.Named)
 		s.countWaits(usable)
 		s.AsOf = max(s.AsOf, group[len(group)-1].Asked)
@@ -96,7 +100,7 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 	if s.Rooted && !s.Reformed() && stuck < Patience {
 		return s, false
 	}
-	return s.renewReformed(self, usable, stuck)
+	return s.renewReformed(self, usable, now, stuck)
 }
 
 // usable returns the peer's own report, and then those that still count, newest first.
@@ -108,7 +112,7 @@ func (s *State) usable(self Self, reports []Report, now time.Duration) []Report 
 	usable := append(make([]Report, 0, len(reports)+1), own)
 	for _, r := range reports {
 		if s.counts(r, now) {
-			usable = append(usable, s.discount(r))
+			usable = append(usable, s.withoutUnshared(s.discount(r)))
 		}
 	}
 	slices.SortStableFunc(usable, func(a, b Report) int { return cmp.Compare(b.Asked, a.Asked) })

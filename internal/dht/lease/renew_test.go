@@ -163,11 +163,8 @@ func TestReformedSetDoubtsUntilTheLostReturnOrADayPasses(t *testing.T) {
 	if merged, _ := s.Renew(self, returned, now, 0); !merged.Equal(&caughtUp) {
 		t.Errorf("with a majority of the old set back: %+v", merged)
 	}
-	if s = s.Wait(DoubtLasts); s.Age(noon.Add(DoubtLasts-time.Second)).DoubtUntil == 0 {
-		t.Error("the doubt ends early")
-	}
-	if aged := s.Age(noon.Add(DoubtLasts)); !aged.Equal(&caughtUp) {
-		t.Errorf("after a day: %+v", aged)
+	if s = s.Wait(DoubtLasts); s.Overdue(noon.Add(DoubtLasts-time.Second)) || !s.Overdue(noon.Add(DoubtLasts)) {
+		t.Error("the wait does not end after a day")
 	}
 }
 

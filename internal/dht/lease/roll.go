@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -53,6 +54,12 @@ func (a *Attendance) Within(maxAbsent int) bool {
 func (a *Attendance) vouchesFor(tag uint32) bool {
 	return slices.ContainsFunc(a.Next, func(p peerid.Peer) bool { return Tag(p.ID) == tag }) ||
 		slices.ContainsFunc(a.Absent, func(lost Absentee) bool { return lost.Peer == tag }) && !slices.Contains(a.Stale, tag)
+}
+
+// names reports whether it has a peer among its neighbours, or among those that it has lost.
+func (a *Attendance) names(tag uint32) bool {
+	return slices.ContainsFunc(slices.Concat(a.Next, a.Before), func(p peerid.Peer) bool { return Tag(p.ID) == tag }) ||
+		slices.ContainsFunc(a.Absent, func(lost Absentee) bool { return lost.Peer == tag })
 }
 
 // Renew takes a later answer of the same peer. Nobody whom it has named is forgotten: one
@@ -116,7 +123,8 @@ func (s State) Break(sureAt int64, wall time.Time, onlySplit bool) State {
 	if s.Rooted {
 		s.OnlySplit = onlySplit && (s.BrokenUntil == 0 || s.OnlySplit)
 		s.SureAt = earlier(s.RollSince(), max(sureAt, 1))
-		s.BrokenUntil, s.Waited.Broken, s.called = wall.Add(DoubtLasts).Unix(), 0, 0
+		s.BrokenUntil = cmp.Or(s.BrokenUntil, wall.Add(DoubtLasts).Unix()) // or nightly breaks would wait for ever
+		s.Gaps.Broken, s.called = openGap(wall), 0
 	}
 	return s
 }
@@ -142,14 +150,28 @@ func (h *History) listsEverySet() bool { return !h.Reformed() && (h.BrokenUntil 
 // RollSince returns the Unix time since which a roll call must account for everyone, or 0 if
 // there is no partial mark that one could end.
 func (h *History) RollSince() int64 {
-	switch {
-	case !h.Rooted || !h.Partial():
+	if !h.Rooted || !h.Partial() {
 		return 0
-	case h.SureAt == 0: // it took on the doubt of peers without a past
-		return max(h.DoubtUntil-int64((DoubtLasts+Suspicion+Term)/time.Second), 1)
-	default:
-		return h.SureAt
 	}
+	return h.partialSince()
+}
+
+func (h *History) partialSince() int64 {
+	if h.SureAt == 0 { // it took on the doubt of peers without a past
+		return max(h.DoubtUntil-int64((DoubtLasts+Suspicion+Term)/time.Second), 1)
+	}
+	return h.SureAt
+}
+
+// CallSince is RollSince, or else the same for the members that a loss misses.
+func (h *History) CallSince() int64 {
+	switch {
+	case h.Partial():
+		return h.partialSince()
+	case len(h.Loss.Missing) > 0:
+		return max(h.Loss.Since, 1)
+	}
+	return 0
 }
 
 // Progress is how far a roll call has come.
@@ -161,34 +183,19 @@ type Progress struct {
 }
 
 // Call ends the partial mark if fewer than a quorum of those who may hold writes are unheard. The
-// peer must be Whole and have a lease.
+// peer must be Whole and have a lease. No call gives it a past.
 func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
-	present := map[uint32]*Present{}
-	for i := range roll.Present {
-		present[Tag(roll.Present[i].From)] = &roll.Present[i]
-	}
-	progress, guides, end, done := roll.walk(present, s.RollSince())
-	t := tally{roll: roll, walked: ring.Arc{From: roll.From - 1, To: end}, guides: guides, present: present, unheard: map[uint32]bool{}}
-	for _, m := range progress.Ask {
-		t.miss(m)
-	}
-	s.countNamed(&t, false)
-	// A side has three members. If two cannot speak for it, one peer's word on its newcomers and its disks must do.
-	restored := restoredSince(roll.Present, s.RollSince(), false)
-	if len(t.unheard)+s.unnamed(&t)+restored >= ring.Quorum-1 || s.mayHaveOutlivedASide(roll.Present[0]) {
-		s.countNamed(&t, true)
-		restored = restoredSince(roll.Present, s.RollSince(), true)
-	}
-	unheard := len(t.unheard) + s.unnamed(&t)
-	progress.Ask = t.ask
-	progress.Unheard = unheard + max(restored, distrusted(roll.Present, unheard > 0, t.missesOnlyTheRetired()))
-	if done && progress.Unheard < ring.Quorum && !slices.ContainsFunc(s.Owed, roll.mostlyCopies) {
+	t, progress, done := s.tallyRoll(roll)
+	if s.Rooted && done && progress.Unheard < ring.Quorum && !slices.ContainsFunc(s.Owed, roll.mostlyCopies) {
 		return s.conclude(roll, progress, wall)
 	}
-	if done && unheard < ring.Quorum {
-		// Only restarts are in the way, and those peers may have caught up since they answered. Or a fellow has only heard a later run.
+	if done && len(t.unheard)+s.unnamed(&t) < ring.Quorum {
+		// Only restarts are in the way, and those peers may have caught up since they answered.
+		// Or a fellow has only heard a later run.
 		for _, m := range roll.Members {
-			if p := present[Tag(m.ID)]; p != nil && (p.Restarted || p.fellBack(roll.Present, true)) && p != &roll.Present[0] && !slices.Contains(progress.Ask, m) {
+			p := t.present[Tag(m.ID)]
+			mayLag := p != nil && (p.Restarted || p.fellBack(roll.Present, true))
+			if mayLag && p != &roll.Present[0] && !slices.Contains(progress.Ask, m) {
 				progress.Ask = append(progress.Ask, m)
 			}
 		}
@@ -196,9 +203,34 @@ func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
 	return s, progress
 }
 
+// tallyRoll counts the unheard, and reports whether the call has gone far enough along the ring.
+func (s *State) tallyRoll(roll Roll) (t tally, progress Progress, done bool) {
+	t = tally{roll: roll, present: map[uint32]*Present{}, unheard: map[uint32]bool{}}
+	for i := range roll.Present {
+		t.present[Tag(roll.Present[i].From)] = &roll.Present[i]
+	}
+	since := s.partialSince()
+	progress, t.guides, t.walked.To, done = roll.walk(t.present, since)
+	t.walked.From = roll.From - 1
+	for _, m := range progress.Ask {
+		t.miss(m)
+	}
+	s.countNamed(&t, false)
+	// A side has three members. If two cannot speak for it, one peer's word on its newcomers and its disks must do.
+	restored := restoredSince(roll.Present, since, false)
+	if len(t.unheard)+s.unnamed(&t)+restored >= ring.Quorum-1 || s.mayHaveOutlivedASide(roll.Present[0]) {
+		s.countNamed(&t, true)
+		restored = restoredSince(roll.Present, since, true)
+	}
+	unheard := len(t.unheard) + s.unnamed(&t)
+	progress.Ask = t.ask
+	progress.Unheard = unheard + max(restored, distrusted(roll.Present, unheard > 0, t.missesOnlyTheRetired()))
+	return t, progress, done
+}
+
 // mayHaveOutlivedASide reports whether a peer has given up on members that may have gone on without it.
 func (h *History) mayHaveOutlivedASide(p Present) bool {
-	return !h.listsEverySet() && p.StartedOver >= h.RollSince()
+	return !h.listsEverySet() && p.StartedOver >= h.partialSince()
 }
 
 // unnamed counts a newcomer that nobody is left to name.
@@ -226,7 +258,8 @@ func (s State) conclude(roll Roll, progress Progress, wall time.Time) (State, Pr
 		}
 	}
 	if progress.Unheard < ring.Quorum {
-		s.History, s.AsOf, s.called = Founded(nil).History, asOf, wall.Add(asOf-roll.Now+DoubtLasts).Unix()
+		s.History = History{Rooted: true, Proven: true, Active: true, Loss: s.Loss}
+		s.AsOf, s.called = asOf, wall.Add(asOf-roll.Now+DoubtLasts).Unix()
 	}
 	return s, progress
 }
@@ -285,6 +318,10 @@ func (s *State) countNamed(t *tally, lone bool) {
 			t.ask = append(t.ask, t.guides[i].Member)
 		}
 	}
+}
+
+func (roll *Roll) lists(tag uint32) bool {
+	return slices.ContainsFunc(roll.Members, func(m standing.Member) bool { return Tag(m.ID) == tag })
 }
 
 func (roll *Roll) isRetired(tag uint32) bool {
@@ -360,7 +397,7 @@ func (s *State) absentees(roll Roll, arc ring.Arc, lone bool) (lost []Absentee) 
 	namedBy := map[uint32]peerid.ID{}
 	for i, p := range roll.Present {
 		for _, a := range p.Absent {
-			if a.Until < s.RollSince() || !arc.Contains(a.Pos) || s.listsEverySet() && slices.Contains(p.Retired, a.Peer) {
+			if a.Until < s.partialSince() || !arc.Contains(a.Pos) || s.listsEverySet() && slices.Contains(p.Retired, a.Peer) {
 				continue
 			}
 			if other, named := namedBy[a.Peer]; i == 0 || lone && !slices.Contains(p.Stale, a.Peer) || named && other != p.From {

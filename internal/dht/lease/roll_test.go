@@ -254,17 +254,14 @@ func TestANewcomerInheritsItsFellowsBreak(t *testing.T) {
 	}
 }
 
-func TestASecondBreakKeepsTheFirstsStartAndEndsAfterADay(t *testing.T) {
+func TestASecondBreakKeepsTheFirstsStartAndItsDay(t *testing.T) {
 	later := noon.Add(time.Hour)
 	s := broken.Break(later.Unix(), later, false).Wait(DoubtLasts)
 	if s.RollSince() != cutAt {
 		t.Errorf("a roll call would overlook the first %d s", s.RollSince()-cutAt)
 	}
-	if early := s.Age(later.Add(DoubtLasts - time.Second)); !early.Partial() {
-		t.Error("the break ends early")
-	}
-	if aged := s.Age(later.Add(DoubtLasts)); !aged.Equal(&caughtUp) {
-		t.Errorf("after a day: %+v", aged)
+	if s.Overdue(noon.Add(DoubtLasts-time.Second)) || !s.Overdue(noon.Add(DoubtLasts)) {
+		t.Error("the wait does not end a day after the first")
 	}
 }
 

@@ -54,6 +54,8 @@ type story struct {
 
 	lacked       string
 	savedInDoubt int
+	// pastGaps counts the writes that a peer in doubt was checked for, since they are newer than its gap.
+	pastGaps int
 }
 
 func newStory(seed uint64) *story {
@@ -68,6 +70,8 @@ func newStory(seed uint64) *story {
 	}
 	return s
 }
+
+func (s *story) wall(at time.Duration) time.Time { return noon.Add(at - time.Hour) }
 
 // viewOf returns the first nine of those that are seen, filled up with others.
 func (s *story) viewOf(seen func(int) bool) Set {
@@ -172,19 +176,22 @@ func (s *story) renew(i int, stuck time.Duration) {
 		}
 		return
 	}
-	self := Self{ID: idOf(i), Wall: noon, Ousted: s.healed}
+	self := Self{ID: idOf(i), Wall: s.wall(s.now), Ousted: s.healed}
 	state, ok := p.Renew(self, reports, s.now, stuck)
 	if !ok && s.reforms && s.now-max(p.AsOf, p.Since) >= Patience {
-		state, ok = p.Reform(self, reports, noon, s.now-max(p.AsOf, p.Since))
+		state, ok = p.Reform(self, reports, self.Wall, s.now-max(p.AsOf, p.Since))
 	}
 	if !ok {
 		return
 	}
-	if p.State, p.writes = state, writes; p.Partial() {
+	if p.State, p.writes = state, writes; p.Partial() && p.GapUntil() == 0 {
 		return
 	}
+	// The dates are held to what the leases alone need, without the rest of Overhang.
+	gapEnds := time.Unix(p.GapUntil(), 0).Add(Term - Overhang)
 	for w, at := range s.savedAt {
-		if at != 0 && at < p.AsOf && p.writes.Bit(w) == 0 && s.lacked == "" {
+		due := at != 0 && at < p.AsOf && s.wall(at).After(gapEnds)
+		if s.pastGaps += btoi(due && p.Partial()); due && p.writes.Bit(w) == 0 && s.lacked == "" {
 			s.lacked = fmt.Sprintf("at %v peer %d answers as of %v, without write %d of %v", s.now, i, p.AsOf, w, at)
 		}
 	}
@@ -243,16 +250,17 @@ func (s *story) recovers() bool {
 
 func tellStories(t *testing.T, prepare func(s *story) (fault func(i int))) {
 	t.Parallel()
-	savedInDoubt := 0
+	savedInDoubt, pastGaps := 0, 0
 	for seed := range *stories {
 		s := newStory(seed)
 		s.tell(prepare(s))
 		if recovered := s.recovers(); s.lacked != "" || !recovered {
 			t.Fatalf("seed %d: recovered %t; %s", seed, recovered, s.lacked)
 		}
-		savedInDoubt += s.savedInDoubt
+		savedInDoubt, pastGaps = savedInDoubt+s.savedInDoubt, pastGaps+s.pastGaps
 	}
-	if t.Logf("%d writes were saved by sets that had lost most replicas", savedInDoubt); savedInDoubt == 0 {
+	t.Logf("sets in doubt saved %d writes, and were checked past their gaps %d times", savedInDoubt, pastGaps)
+	if savedInDoubt == 0 || pastGaps == 0 {
 		t.Fail()
 	}
 }
@@ -325,6 +333,9 @@ func TestTheStoriesCatchEachBrokenRule(t *testing.T) {
 	for name, breakRule := range map[string]func(*story){
 		"debts are not passed on": func(s *story) {
 			s.twist = func(_ int, r *Report) { r.Owed, r.DoubtUntil = nil, 0 }
+		},
+		"dates do not travel with debts": func(s *story) {
+			s.twist = func(_ int, r *Report) { r.Gaps.Doubt = min(r.Gaps.Doubt, 1) }
 		},
 		"every open set passes for long left": func(s *story) {
 			s.twist = func(_ int, r *Report) { r.Left = make([]time.Duration, len(r.Open)) }

@@ -89,10 +89,11 @@ func (o *Overlay) Roll(arc ring.Arc, since int64) standing.Roll {
 }
 
 // Lost reports whether this peer remembers a member as away for over a day, or as lately back from that.
-func (o *Overlay) Lost(id peerid.ID) (standing.Lost, bool) {
+func (o *Overlay) Lost(id peerid.ID) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.baseline().Lost(id)
+	_, lost := o.baseline().Lost(id)
+	return lost
 }
 
 // Misses reports whether a member has left this peer's table, and is not lost yet.
@@ -100,13 +101,6 @@ func (o *Overlay) Misses(id peerid.ID) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.baseline().Misses(id)
-}
-
-// LostHolders returns the members that held a position, and have been away for over a day.
-func (o *Overlay) LostHolders(at ring.Position) []peerid.ID {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.baseline().LostHolders(at)
 }
 
 // MissingSince returns the Unix time since which this peer has been without a member that it remembers.

@@ -52,8 +52,9 @@ func (s *State) settleLeaving(st *seat, c *Census, motion int, now Time) {
 	}
 }
 
-// giveUp drops a member for whom no roll call is to wait.
+// giveUp drops a member without the votes of a Whole share.
 func (s *State) giveUp(st *seat, now Time) {
+	st.storedUntil = st.mayHaveStoredUntil(now)
 	if level, _ := s.At(now.Elapsed); level != Whole {
 		s.startedOver = now.Unix
 	}

@@ -51,10 +51,8 @@ type seat struct {
 	admittedAt int64
 	// left is when it left the table, or was dropped.
 	left Time
-	// storedUntil is, once it is retired, the latest Unix time at which it may have stored for some side.
+	// storedUntil is, once it is given up, the latest Unix time at which it may have stored for some side.
 	storedUntil int64
-	// heldFrom is where the ranges began that it then held.
-	heldFrom ring.Position
 	// struckIn is the count of changes at which it was struck.
 	struckIn int
 }
@@ -94,12 +92,10 @@ func order(a, b Member) int {
 func (s *State) Follow(arc ring.Arc, members iter.Seq[Member], now Time) {
 	s.arc, s.peak = arc, s.peak.with(s.live(), now)
 	next, known := 0, len(s.seats)
-	var left []Member
 	passTo := func(m *Member) {
 		for ; next < known && (m == nil || order(s.seats[next].Member, *m) < 0); next++ {
 			if st := &s.seats[next]; st.live && arc.Contains(st.Pos) {
 				st.live, st.ousted, st.contested, st.left = false, false, false, now
-				left = append(left, st.Member)
 			}
 		}
 	}
@@ -125,7 +121,6 @@ func (s *State) Follow(arc ring.Arc, members iter.Seq[Member], now Time) {
 	if passTo(nil); len(s.seats) > known {
 		slices.SortFunc(s.seats, func(a, b seat) int { return order(a.Member, b.Member) })
 	}
-	s.noteHoldings(left)
 }
 
 func (b *baseline) search(pos ring.Position) int {
@@ -288,6 +283,12 @@ func (s *State) Roll(arc ring.Arc, since int64, now Time) Roll {
 			roll.Members = append(roll.Members, st.Member)
 		case st.ID != s.self.ID && until >= since:
 			roll.Absent = append(roll.Absent, Absentee{st.Member, until, st.sharedAt < since})
+		}
+	}
+	for _, l := range s.lost {
+		m, until := l.member(), max(l.LeftAt, l.StoredUntil)
+		if since != 0 && until >= since && arc.Contains(m.Pos) && s.find(m) == nil {
+			roll.Absent = append(roll.Absent, Absentee{Member: m, Until: until})
 		}
 	}
 	return roll

@@ -9,26 +9,24 @@ import (
 	"github.com/murmur-search/murmur/internal/base/ring"
 )
 
-const (
-	// maxLost bounds the members that are remembered after their day. The earliest are forgotten first.
-	maxLost = 2 * memoryRanks
-	// heldRanks is how many members before it a member may hold the ranges of, as a replica or a standby.
-	heldRanks = ring.Replicas + 2
-)
+// maxLost bounds the members that are remembered after their day. The earliest are forgotten first.
+const maxLost = 2 * memoryRanks
 
-// Lost is a member that has been away for over a day. No roll call waits for it, but it may return with the only copy of a saved write.
+// Lost is a member that has been away for over a day. It may return with the only copy of a saved write.
 type Lost struct {
 	ID peerid.ID `cbor:"1,keyasint,omitzero"`
-	// Held is where it was a replica or a standby when it left.
-	Held ring.Arc `cbor:"2,keyasint,omitzero"`
+	// Place ends at its position. Stored tables have an arc here.
+	Place ring.Arc `cbor:"2,keyasint,omitzero"`
 	// Addr is where it last was. Earlier versions kept none.
 	Addr netip.AddrPort `cbor:"3,keyasint,omitzero"`
 	// LeftAt is the Unix time at which it left, or 0 if this peer gave it up without a vote.
 	LeftAt int64 `cbor:"4,keyasint,omitzero"`
+	// StoredUntil is the Unix time until which one that was given up may have stored for some side.
+	StoredUntil int64 `cbor:"5,keyasint,omitzero"`
 }
 
 func (l Lost) member() Member {
-	return Member{Peer: peerid.Peer{ID: l.ID, Addr: l.Addr}, Pos: l.Held.To}
+	return Member{Peer: peerid.Peer{ID: l.ID, Addr: l.Addr}, Pos: l.Place.To}
 }
 
 // Lost reports whether a member is away for over a day, or is less than a day back from that.
@@ -62,16 +60,6 @@ func (s *State) Misses(id peerid.ID) (missed bool) {
 	return missed
 }
 
-// LostHolders returns the lost members that held a position, and have not returned.
-func (s *State) LostHolders(at ring.Position) (ids []peerid.ID) {
-	for _, l := range s.lost {
-		if st := s.find(l.member()); l.Held.Contains(at) && (st == nil || !st.live) {
-			ids = append(ids, l.ID)
-		}
-	}
-	return ids
-}
-
 // Strays returns the former members that are remembered, and that no census asks.
 func (s *State) Strays() (strays []peerid.Peer) {
 	for _, l := range s.lost {
@@ -87,17 +75,6 @@ func (s *State) Strays() (strays []peerid.Peer) {
 	return strays
 }
 
-// noteHoldings keeps the ranges of members that have just left the table.
-func (b *baseline) noteHoldings(left []Member) {
-	total, _ := b.size()
-	for _, m := range left {
-		st := b.find(m)
-		if st.heldFrom = m.Pos; total > heldRanks {
-			st.heldFrom = b.nth(m.Pos, -1, heldRanks)
-		}
-	}
-}
-
 // noteLost follows the return, the drop or the forgetting of a member that has left the table. The others' day may have
 // ended before ours, so this goes by the date. That may have been set back, so our own day counts too.
 func (s *State) noteLost(st *seat, now Time) {
@@ -105,7 +82,10 @@ func (s *State) noteLost(st *seat, now Time) {
 		return
 	}
 	s.lost = slices.DeleteFunc(slices.Clone(s.lost), func(l Lost) bool { return l.ID == st.ID })
-	s.lost = append(s.lost[max(len(s.lost)+1-maxLost, 0):], Lost{ID: st.ID, Held: ring.Arc{From: st.heldFrom, To: st.Pos}, Addr: st.Addr, LeftAt: st.left.Unix})
+	s.lost = append(s.lost[max(len(s.lost)+1-maxLost, 0):], Lost{
+		ID: st.ID, Place: ring.Arc{To: st.Pos}, Addr: st.Addr,
+		LeftAt: st.left.Unix, StoredUntil: st.storedUntil,
+	})
 	s.changes++
 }
 

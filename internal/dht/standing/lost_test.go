@@ -25,11 +25,8 @@ func TestAMemberThatWasAwayForADayIsRememberedUntilItHasBeenBackForOne(t *testin
 		t.Error("22 hours count as a day")
 	}
 	away(gone, 30*LostAfter)
-	w.restart(voter)
-	lost, _ := voter.Lost(gone.self.ID)
-	held := slices.DeleteFunc(slices.Clone(w.ring), func(p *peer) bool { return !lost.Held.Contains(p.self.Pos) })
-	if !slices.Equal(held, w.ring[11-heldRanks:11]) {
-		t.Errorf("it is remembered as a holder at %d members' places", len(held))
+	if w.restart(voter); !remembers(gone) {
+		t.Error("a month away is forgotten at a restart")
 	}
 
 	w.skip(LostAfter)

@@ -169,12 +169,8 @@ func (s *State) Retire(words map[peerid.ID]Word, now Time) (retired []Member) {
 	if retired = s.carriedWords(&t, words, now); len(retired) == 0 || behind && level != CutOff {
 		return nil
 	}
-	s.noteHoldings(slices.DeleteFunc(slices.Clone(retired), func(m Member) bool { return !s.find(m).live }))
 	for _, m := range retired {
 		st := s.find(m)
-		if dayIsOver := s.found != CutOff && !st.live && st.longGone(now); !dayIsOver {
-			st.storedUntil = st.mayHaveStoredUntil(now)
-		}
 		st.forGood = true
 		s.giveUp(st, now)
 	}

@@ -46,8 +46,7 @@ type SavedSeat struct {
 	// LeftAt is the Unix time at which it left the table, or 0.
 	LeftAt int64 `cbor:"5,keyasint,omitzero"`
 	// Gone is the time since then, in minutes.
-	Gone     uint32        `cbor:"7,keyasint,omitzero"`
-	HeldFrom ring.Position `cbor:"8,keyasint,omitzero"`
+	Gone uint32 `cbor:"7,keyasint,omitzero"`
 	// AdmittedAt is as in Vote.
 	AdmittedAt int64 `cbor:"10,keyasint,omitzero"`
 	// StoredUntil is the latest Unix time at which a retired member may have stored. Earlier versions kept none.
@@ -79,7 +78,7 @@ func (s *State) Save(now Time) (saved Saved, synced func()) {
 			ForGood: st.forGood, AdmittedAt: st.admittedAt, StoredUntil: st.storedUntil,
 		}
 		if !st.live {
-			seat.LeftAt, seat.Gone, seat.HeldFrom = max(st.left.Unix, 1), minutesSince(st.left.Running), st.heldFrom
+			seat.LeftAt, seat.Gone = max(st.left.Unix, 1), minutesSince(st.left.Running)
 		}
 		saved.Seats = append(saved.Seats, seat)
 	}
@@ -108,7 +107,7 @@ func Restore(self Member, saved Saved, place func(peerid.Peer) ring.Position, no
 		s.seats[i] = seat{
 			Member: Member{Peer: st.Peer, Pos: place(st.Peer)}, live: st.LeftAt == 0, listed: !st.Dropped, counts: !st.Uncounted, struck: st.Struck,
 			forGood: st.ForGood, admittedAt: st.AdmittedAt, votedAt: now.Running, sharedAt: cmp.Or(saved.At, now.Unix),
-			heldFrom: st.HeldFrom, left: Time{Running: minutesAgo(st.Gone), Unix: st.LeftAt}, storedUntil: st.StoredUntil,
+			left: Time{Running: minutesAgo(st.Gone), Unix: st.LeftAt}, storedUntil: st.StoredUntil,
 		}
 	}
 	slices.SortFunc(s.seats, func(a, b seat) int { return order(a.Member, b.Member) })

@@ -71,6 +71,23 @@ func claimsWhole[T history.Post | history.Profile](a history.Answer[T], limit in
 	return !a.Partial || causeOf(a, limit) == MissingCovered
 }
 
+// isAboveGap reports whether a partial answer claims to be complete at a date: its only flaws are gaps that end before.
+func isAboveGap(a history.Answer[history.Post], limit int, date time.Time) bool {
+	var until time.Time
+	for _, s := range a.Shards {
+		if s.State == history.Missing && !s.Covered && s.GapUntil.IsZero() {
+			return false
+		}
+		if s.GapUntil.After(until) {
+			until = s.GapUntil
+		}
+	}
+	if n := len(a.Results); n < limit && a.Next != "" && n > 0 && date.Before(a.Results[n-1].Time) {
+		return false // it may also have run out of time
+	}
+	return !until.IsZero() && date.After(until)
+}
+
 // causeOf is empty for an answer that is not partial.
 func causeOf[T history.Post | history.Profile](a history.Answer[T], limit int) Cause {
 	switch {

@@ -50,6 +50,14 @@ func (s *scene) pageWithoutNewest() string {
 	return a.Next
 }
 
+// withholdBesideGap records a page of rain without its newest post, whose gap ends some time after that.
+func (s *scene) withholdBesideGap(after time.Duration) {
+	s.hide(s.rain[0])
+	a := &s.search("rain", 20, "").Answer
+	flag(a)
+	a.Shards[0].GapUntil = s.rain[0].Time.Add(after)
+}
+
 var byAnnOrBob = "from:" + keyOf("ann") + " from:" + keyOf("bob")
 
 // searchAs records a query whose answer is the posts with any of some words.
@@ -91,6 +99,8 @@ type plant struct {
 var postPlants = []plant{
 	{"nothing wrong", "", func(*scene) {}},
 	{"newest post withheld", SilentGap, func(s *scene) { s.hide(s.rain[0]); s.search("rain", 2, "") }},
+	{"post withheld in a gap", "", func(s *scene) { s.withholdBesideGap(0) }},
+	{"post withheld above a gap", SilentGap, func(s *scene) { s.withholdBesideGap(-time.Second) }},
 	{"oldest post withheld", SilentGap, func(s *scene) { s.hide(s.rain[4]); s.search("rain today", 20, "") }},
 	{"both sides of an OR", "", func(s *scene) {
 		s.publish("bob", "snow")

@@ -103,10 +103,10 @@ func (s *searchChecker) check(i int) Outcome {
 	checkShape(s.checker, r, search.Answer, limit, q.PlainTerms())
 	s.checkOrder(r, i)
 	for _, result := range search.Answer.Results {
-		s.checkResult(r, q, result, whole)
+		s.checkResult(r, q, result, whole || isAboveGap(search.Answer, limit, result.Time))
 	}
 	if p := s.firstLacking(i, q, limit, scope); p != nil {
-		s.lack(r.about(p.placements, q.reads), &out, whole, p.String())
+		s.lack(r.about(p.placements, q.reads), &out, whole || isAboveGap(search.Answer, limit, p.time), p.String())
 	}
 	return out
 }

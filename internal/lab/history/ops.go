@@ -99,6 +99,8 @@ type Shard struct {
 	State      string   `json:"state"`
 	Responders []string `json:"responders"`
 	Covered    bool     `json:"covered"`
+	// GapUntil is the date up to which it may lack posts, if it names one.
+	GapUntil time.Time `json:"gap_until,omitzero"`
 }
 
 // Receipt is what a peer says of a post made on it.

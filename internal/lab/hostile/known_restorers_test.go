@@ -40,7 +40,7 @@ func TestKnownBugThreeMembersFlagAShardBySayingThatTheyRestoreIt(t *testing.T) {
 	})
 }
 
-func TestKnownBugThirteenHostsTakeEveryPlaceForVisitors(t *testing.T) {
+func TestThirteenHostsTakeNoMembersPlaceForVisitors(t *testing.T) {
 	const hosts, visitsOfAHost = 13, 20
 	simulate(t, 24, func(w *world) {
 		at := wordShard().Position()
@@ -67,14 +67,12 @@ func TestKnownBugThirteenHostsTakeEveryPlaceForVisitors(t *testing.T) {
 			}
 		}
 		time.Sleep(due)
-		knownbug.Always(w.T, func() error {
-			for range 10 {
-				if time.Sleep(time.Second); bring(w.ctx, honest, 0, 0) {
-					return nil
-				}
+		for range 10 {
+			if time.Sleep(time.Second); bring(w.ctx, honest, 0, 0) {
+				return
 			}
-			return errors.New("a member's visit has not been made in ten tries")
-		})
+		}
+		w.Error("a member's visit has not been made in ten tries")
 	})
 }
 

@@ -205,7 +205,9 @@ func recordAnswer[From any, To history.Post | history.Profile](answer api.Answer
 		recorded.Results = append(recorded.Results, new(convert(result)))
 	}
 	for _, s := range answer.Shards {
-		recorded.Shards = append(recorded.Shards, history.Shard{Term: s.Term, State: string(s.State), Responders: s.Responders, Covered: s.Covered})
+		recorded.Shards = append(recorded.Shards, history.Shard{
+			Term: s.Term, State: string(s.State), Responders: s.Responders, Covered: s.Covered, GapUntil: s.GapUntil,
+		})
 	}
 	return recorded
 }

@@ -57,3 +57,11 @@ func (c *Calendar) PostOnBothSides(sides [2][]*Peer, lasts time.Duration) error 
 	}
 	return nil
 }
+
+// AcceptLoss gives some peers their operators' word that what the missing held is lost, and waits for it to spread.
+func (w *World) AcceptLoss(told []*Peer) {
+	for _, p := range told {
+		Must(0, p.AcceptLoss(w.Ctx))
+	}
+	time.Sleep(3 * Due)
+}

@@ -3,13 +3,12 @@ package wire
 import (
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/data/posting"
-	"github.com/murmur-search/murmur/internal/dht/standing"
 	"github.com/murmur-search/murmur/internal/net/opcode"
 	"github.com/murmur-search/murmur/internal/net/transport"
 )
 
-// MaxLacking bounds Brought.Lacking.
-const MaxLacking = 64
+// MaxLacking bounds Brought.Lacking, and MaxRestorers bounds Polled.Restorers.
+const MaxLacking, MaxRestorers = 64, 32
 
 // The methods by which a copy outside a set reaches its replicas.
 var (
@@ -17,8 +16,8 @@ var (
 	BringMethod = transport.Method[Request[Bring], Reply[Brought]]{
 		Code: opcode.Bring, Class: transport.Repair, Habitual: true, Prompts: true,
 	}
-	// LostMethod asks whether a member has been away for over a day. The reply is nil if it is not remembered so.
-	LostMethod = transport.Method[peerid.ID, *standing.Lost]{Code: opcode.Lost, Class: transport.Repair, Habitual: true}
+	// LostMethod asks whether a member has been away for over a day.
+	LostMethod = transport.Method[peerid.ID, bool]{Code: opcode.Lost, Class: transport.Repair, Habitual: true}
 	// PresenceMethod asks a restorer's neighbour what it knows of that peer.
 	PresenceMethod = transport.Method[peerid.Peer, Presence]{
 		Code: opcode.Presence, Class: transport.Repair, Habitual: true,
@@ -50,6 +49,16 @@ type Bring struct {
 	// Posts are all that this home lacks, if the caller knows them and they are up to MaxLacking.
 	Posts []posting.ID `cbor:"6,keyasint,omitzero"`
 }
+
+// Restorer is a member that has yet to write what a replica lacks in some spans. It also speaks for the Signers.
+type Restorer struct {
+	Member  peerid.Peer   `cbor:"1,keyasint,omitzero"`
+	Where   []Span        `cbor:"2,keyasint,omitzero"`
+	Signers []peerid.Peer `cbor:"3,keyasint,omitzero"`
+}
+
+// Oversized reports whether it lists more than a poll's reply may.
+func (r Restorer) Oversized() bool { return len(r.Where) > MaxLacking || len(r.Signers) > MaxAlibis }
 
 // Brought is a replica's answer to a Bring.
 type Brought struct {

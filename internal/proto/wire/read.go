@@ -63,7 +63,7 @@ const MaxLag = 3 * time.Second
 // CheckTime flags a page if its reader's time is too far behind the network's, which is now.
 func (r *Read) CheckTime(page *Page, now time.Time) {
 	if r.TimeMS != 0 && r.TimeMS < now.Add(-MaxLag).UnixMilli() {
-		page.ReaderLags, page.Partial = true, true
+		page.ReaderLags, page.Partial, page.Gap = true, true, Gap{}
 	}
 }
 
@@ -101,6 +101,8 @@ type Page struct {
 	// AgeMS is how long ago the page was last known to be complete.
 	AgeMS   uint32 `cbor:"7,keyasint,omitzero"`
 	Partial bool   `cbor:"8,keyasint,omitzero"`
+	// Gap is set if the shard may lack posts up to a date. If that is why the page is Partial, newer ones are complete.
+	Gap Gap `cbor:"25,keyasint,omitzero"`
 	// Responders are the replicas that a relay's page came from.
 	Responders []peerid.ID `cbor:"9,keyasint,omitzero"`
 	// Since and Vacant are those of the shard's Outline, in the answer to a Limit of 0.

@@ -49,8 +49,11 @@ type packedStretch struct {
 	BrokenUntil int64           `cbor:"11,keyasint,omitzero"`
 	SureAt      int64           `cbor:"12,keyasint,omitzero"`
 	// The waits are in minutes.
-	DoubtWaited  uint16 `cbor:"13,keyasint,omitzero"`
-	BrokenWaited uint16 `cbor:"14,keyasint,omitzero"`
+	DoubtWaited  uint16      `cbor:"13,keyasint,omitzero"`
+	BrokenWaited uint16      `cbor:"14,keyasint,omitzero"`
+	DoubtGap     int64       `cbor:"15,keyasint,omitzero"`
+	BrokenGap    int64       `cbor:"16,keyasint,omitzero"`
+	Loss         *lease.Loss `cbor:"17,keyasint,omitzero"`
 }
 
 // flags are in the order of their bits.
@@ -101,7 +104,11 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 			Open: pack(h.Open), Owed: pack(h.Owed), Forced: pack(h.Forced), Left: h.Left,
 			ProvenIn: h.ProvenIn, DoubtUntil: h.DoubtUntil, BrokenUntil: h.BrokenUntil, SureAt: h.SureAt,
 			DoubtWaited: uint16(waited.Doubt / time.Minute), BrokenWaited: uint16(waited.Broken / time.Minute),
+			DoubtGap: h.Gaps.Doubt, BrokenGap: h.Gaps.Broken,
 		})
+		if h.Loss.Until != 0 {
+			packed.Stretches[i].Loss = &h.Loss
+		}
 		next = s.Span.Hi + 1
 	}
 	return codec.Marshal(&packed)
@@ -130,9 +137,13 @@ func (r *Report) UnmarshalCBOR(encoded []byte) error {
 			Open: pick(sets, s.Open, lease.MaxSets, &valid), Owed: pick(sets, s.Owed, lease.MaxSets, &valid),
 			ProvenIn: s.ProvenIn, DoubtUntil: s.DoubtUntil, BrokenUntil: s.BrokenUntil, SureAt: s.SureAt,
 			Waited: lease.Waits{Doubt: time.Duration(s.DoubtWaited) * time.Minute, Broken: time.Duration(s.BrokenWaited) * time.Minute},
+			Gaps:   lease.Gaps{Doubt: s.DoubtGap, Broken: s.BrokenGap},
+		}
+		if s.Loss != nil {
+			h.Loss = *s.Loss
 		}
 		valid = valid && lease.Bounded(h.Open) && lease.Bounded(h.Owed) && lease.Bounded(h.Forced) &&
-			len(h.Left) <= len(h.Open)
+			len(h.Left) <= len(h.Open) && h.Loss.Valid()
 		stretch := Stretch{Span: Span{Lo: next + s.Skipped, Hi: next + s.Skipped + s.Width}, Named: s.Named, History: h}
 		for bit, set := range stretch.flags() {
 			*set = s.Flags>>bit&1 == 1

@@ -164,7 +164,7 @@ func (r *Relay) fetchOutline(key outlineKey) (o hot.Outline, ok bool) {
 		}
 		var all []hot.Outline
 		for _, a := range slices.Concat(round.Answers(), round.Relayed()) {
-			if page := a.Body; !page.Partial && page.Floor.Order() <= first {
+			if page := a.Body; !page.MayLack() && page.Floor.Order() <= first {
 				all = append(all, hot.OutlineOf(wire.Outline{Since: page.Since, Vacant: max(page.Vacant, first), AgeMS: page.AgeMS}, page.Handovers, a.Asked))
 			}
 		}

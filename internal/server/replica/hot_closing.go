@@ -71,7 +71,7 @@ func (r *Replica) closedFrom(s shard.Shard) (from uint64) {
 // savesBelow returns the order from which a shard must save nothing. A lane's replica that is in doubt may lack
 // its closure, and the home's readers would skip what it saved. That doubt outlasts any fold.
 func (r *Replica) savesBelow(s shard.Shard) uint64 {
-	if s.IsLane() && r.RoleAt(s.Position()).Partial && !r.hasServedThroughout(s) {
+	if s.IsLane() && r.mayBeClosed(s, r.RoleAt(s.Position())) && !r.hasServedThroughout(s) {
 		return s.Range.Start
 	}
 	return r.closedFrom(s)
@@ -102,7 +102,8 @@ func (k *handoverKeeper) serveFold(
 		return wire.Reply[wire.Tail]{}, shard.ErrMisplaced
 	}
 	role := k.r.RoleAt(lane.Position())
-	if !role.Current || role.Partial || k.mayLack(lane) || k.r.awaits(lane.Position()) {
+	mayLack := role.Partial || role.gapIn(lane).Kind == wire.GapLost // a fold would hide the gap from readers
+	if !role.Current || mayLack || k.mayLack(lane) || k.r.awaits(lane.Position()) {
 		return reply(role, request.Named, false, wire.Tail{}), nil
 	}
 	if fold.From == 0 {

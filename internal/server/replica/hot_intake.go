@@ -64,7 +64,7 @@ func (k *handoverKeeper) serveMove(
 	move, at := &request.Body, request.Body.Shard.Position()
 	var moved wire.Moved
 	// A lane in doubt may be closed. Told so, the home would keep the records even after that doubt.
-	if role := k.r.RoleAt(at); !role.Writes || role.Partial && move.Shard.IsLane() {
+	if role := k.r.RoleAt(at); !role.Writes || move.Shard.IsLane() && k.r.mayBeClosed(move.Shard, role) {
 		return reply(role, request.Named, false, moved), nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)

@@ -56,7 +56,7 @@ func (k *handoverKeeper) serveSealed(_ context.Context, from peerid.Peer, sealed
 
 // renewed follows a renewal of the stretch. It needs Replica.mu.
 func (k *handoverKeeper) renewed(s *stretch) {
-	if s.Partial() {
+	if s.Partial() || len(s.roll.ask) > 0 {
 		k.urge(s)
 	} else {
 		k.offers.Renewed(s.span, s.AsOf)

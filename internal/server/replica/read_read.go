@@ -37,10 +37,12 @@ func (r *Replica) serveRead(ctx context.Context, from peerid.Peer, request wire.
 	folded := r.handovers.folds.foldedOf(read.Shard, r.Clock.Now()) // before the scan, which must see what was copied
 	page, err := r.scanner.page(ctx, read, matcher, r.Clock.Now)
 	page.Folded = slices.DeleteFunc(folded, func(f wire.Folded) bool { return !slices.Contains(page.Handovers, f.Lanes) })
-	page.AgeMS, page.Partial = uint32(role.Age.Milliseconds()), role.Partial || mayLack
-	page.Partial = page.Partial || len(page.Records)+len(page.Refs) == 0 && r.mayAwaitCard(read)
+	page.AgeMS, page.Partial, page.Gap = uint32(role.Age.Milliseconds()), role.Partial, role.gapIn(read.Shard)
+	if mayLack || !role.Current || len(page.Records)+len(page.Refs) == 0 && r.mayAwaitCard(read) {
+		page.Partial, page.Gap = true, wire.Gap{}
+	}
 	if !role.Current {
-		page.AgeMS, page.Partial = 0, true
+		page.AgeMS = 0
 	}
 	read.CheckTime(&page, r.Clock.Now())
 	return reply(role, request.Named, true, page), err

@@ -95,6 +95,8 @@ type Replica struct {
 	repair   *repairer
 	scanner  *scanner
 	diskFull atomic.Bool
+	// acceptedAt is the Unix time at which the operator last accepted a loss in this run, or 0.
+	acceptedAt atomic.Int64
 	// veteran says that the peer has been in a replica set, as far as its table shows.
 	veteran atomic.Bool
 	// wake asks the leasing loop to look at new reports.
@@ -194,6 +196,8 @@ type Role struct {
 	lately bool
 	// Partial says that writes may be lacking all the same, because replicas were lost or are cut off.
 	Partial bool
+	// Gap dates what is lacking, if that is known. A loss is one too, though it does not make the role Partial.
+	Gap wire.Gap
 	// compelled says that it serves one request on its fellows' precedent.
 	compelled bool
 }
@@ -214,8 +218,11 @@ func (r *Replica) RoleAt(p ring.Position) Role {
 		return Role{Age: now - s.AsOf} // once its lease is long over, it answers with what it has, flagged
 	}
 	role := Role{Set: s.Named.Replicas(), name: s.writeName, Age: now - s.AsOf, lately: s.lately(now)}
-	role.Partial = s.Partial() || stands.Unsure() || stands.Breaks != t.breaks ||
+	role.Partial = stands.Unsure() || stands.Breaks != t.breaks ||
 		r.visits.flagged(p) || r.Overlay.Unconfirmed() || level == standing.Split && !r.Overlay.KeepsQuorum(p)
+	if !role.Partial {
+		role.Partial, role.Gap = s.Partial(), s.gap()
+	}
 	role.Current = s.Fresh(now) && s.held()
 	role.Reads = role.Current && role.Set.Has(r.self)
 	role.Writes = role.Reads && s.Writable(now) && r.maySave(s, p, stands)
@@ -240,12 +247,14 @@ type Health struct {
 	// Serving says that it is a member with a lease on all its stretches.
 	Serving  bool
 	DiskFull bool
+	// LostUntil is the Unix time up to which one of its ranges may have lost posts, unless that is accepted.
+	LostUntil int64
 }
 
 // Health reports the replica's state.
 func (r *Replica) Health() Health {
 	t := r.table.Load()
-	h := Health{Serving: len(t.stretches) > 0, DiskFull: r.lacksRoom()}
+	h := Health{Serving: len(t.stretches) > 0, DiskFull: r.lacksRoom(), LostUntil: t.lostUntil()}
 	for _, s := range t.stretches {
 		if s.rank < ring.Replicas {
 			h.Serving = h.Serving && r.RoleAt(s.Hi).Writes

@@ -9,7 +9,6 @@ import (
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
-	"github.com/murmur-search/murmur/internal/dht/standing"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
 	"github.com/murmur-search/murmur/internal/proto/wire"
@@ -19,41 +18,14 @@ import (
 // vouchers is as hard to come by for liars as three of a gate's eight.
 const vouchRanks, vouchers = 8, 4
 
-// absence is what is remembered of a member's day away.
-type absence struct {
-	// memories are this peer's own, or others'. It takes needed of them.
-	memories []standing.Lost
-	needed   int
-}
-
-// lost reports whether the member has been away for a day.
-func (a absence) lost() bool { return len(a.memories) >= a.needed }
-
-// shows reports whether enough of the memories say something.
-func (a absence) shows(says func(standing.Lost) bool) bool {
-	return quorum.Count(a.memories, says) >= a.needed
-}
-
-// absenceOf goes by this peer's memory, or by that of the members around a range, or by that of the member's own neighbours.
-// Only the last know of a side that was far from the range.
-func (r *Replica) absenceOf(ctx context.Context, member peerid.Peer, at ring.Position) absence {
-	if own, ok := r.Overlay.Lost(member.ID); ok {
-		return absence{[]standing.Lost{own}, 1}
+// wasLost reports whether a member has been away for a day, by this peer's memory, or by that of the members around a
+// range, or by that of the member's own neighbours. Only the last know of a side that was far from the range.
+func (r *Replica) wasLost(ctx context.Context, member peerid.Peer, at ring.Position) bool {
+	remembered := func(around ring.Position) bool {
+		said := askWitnesses(ctx, r, member.ID, r.membersAround(ctx, around), wire.LostMethod, member.ID)
+		return quorum.Count(slices.Collect(said), func(lost bool) bool { return lost }) >= vouchers
 	}
-	if near := r.askAbout(ctx, member.ID, r.membersAround(ctx, at)); near.lost() {
-		return near
-	}
-	return r.askAbout(ctx, member.ID, r.membersAround(ctx, r.Rules.Position(member)))
-}
-
-func (r *Replica) askAbout(ctx context.Context, id peerid.ID, witnesses []peerid.Peer) absence {
-	found := absence{needed: vouchers}
-	for lost := range askWitnesses(ctx, r, id, witnesses, wire.LostMethod, id) {
-		if lost != nil {
-			found.memories = append(found.memories, *lost)
-		}
-	}
-	return found
+	return r.Overlay.Lost(member.ID) || remembered(at) || remembered(r.Rules.Position(member))
 }
 
 // askWitnesses yields their replies as they come. Each has one, and none speaks about itself.
@@ -116,9 +88,6 @@ func (r *Replica) routed(ctx context.Context, at ring.Position) (agreed []peerid
 	return agreed
 }
 
-func (r *Replica) serveLost(_ context.Context, _ peerid.Peer, id peerid.ID) (*standing.Lost, error) {
-	if lost, ok := r.Overlay.Lost(id); ok {
-		return &lost, nil
-	}
-	return nil, nil
+func (r *Replica) serveLost(_ context.Context, _ peerid.Peer, id peerid.ID) (bool, error) {
+	return r.Overlay.Lost(id), nil
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"maps"
+	"math"
 	"net/netip"
 	"slices"
 	"sync"
@@ -17,7 +18,6 @@ import (
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/metakey"
 	"github.com/murmur-search/murmur/internal/disk/store"
-	"github.com/murmur-search/murmur/internal/proto/quorum"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -25,9 +25,8 @@ import (
 // It is safe for concurrent use.
 type awaited struct {
 	placeOf func(peerid.Peer) ring.Position
-	// polled is what polls are told, and byReplicas what a quorum of the partners have said in theirs.
-	polled     atomic.Pointer[awaitedSpans]
-	byReplicas atomic.Pointer[spans]
+	// polled is what polls are told.
+	polled atomic.Pointer[polledRestorers]
 
 	mu sync.Mutex
 	by map[peerid.ID]promise
@@ -49,6 +48,8 @@ type promise struct {
 	Vouched bool `cbor:"6,keyasint,omitzero"`
 	// Signers are the missing members of its side, for whom it speaks too.
 	Signers []peerid.Peer `cbor:"7,keyasint,omitempty"`
+	// Relayed is where other replicas await it.
+	Relayed spans `cbor:"8,keyasint,omitzero"`
 	// heeded is false while its neighbours are being asked.
 	heeded bool
 	// excused is when it was last known to be away.
@@ -65,7 +66,7 @@ func (a *awaited) hear(from peerid.ID, restoring bool) {
 		p.visiting, p.heard = true, time.Now()
 		a.by[from] = p
 	} else if len(p.Homes) > 0 {
-		p.Gaps, p.visiting = nil, false
+		p.Gaps, p.Relayed, p.visiting = nil, nil, false
 		a.by[from] = p
 	} else {
 		delete(a.by, from)
@@ -82,7 +83,7 @@ func (a *awaited) hearOfHome(from peerid.ID, at ring.Position, restoring bool, p
 		p.Homes, p.heard = allIfMany(p.Homes.plus(span{Lo: at, Hi: at})), time.Now()
 		a.by[from] = p
 	} else if known {
-		p.Homes = p.Homes.minus(span{Lo: at, Hi: at})
+		p.Homes, p.Relayed = p.Homes.minus(span{Lo: at, Hi: at}), p.Relayed.minus(span{Lo: at, Hi: at})
 		a.by[from] = p
 	}
 }
@@ -123,12 +124,10 @@ func (a *awaited) postsAt(home ring.Position) map[peerid.ID][]posting.ID {
 // awaits reports whether records are being restored at a position.
 func (r *Replica) awaits(at ring.Position) bool {
 	a := &r.visits.awaited
-	if byReplicas := r.standsByForAwaited(at); byReplicas || a.isEmpty() {
-		return byReplicas
+	if a.isEmpty() {
+		return false
 	}
-	r.excuseAbsent()
-	isAwaited := func() bool { return a.at(at) || r.standInForLost(a.restorersAt(at), at) }
-	if !isAwaited() {
+	if r.excuseAbsent(); !a.at(at) {
 		return false
 	}
 	for member, posts := range a.postsAt(at) {
@@ -136,7 +135,7 @@ func (r *Replica) awaits(at ring.Position) bool {
 			a.hearOfHome(member, at, false, nil)
 		}
 	}
-	return isAwaited()
+	return a.at(at)
 }
 
 func (r *Replica) excuseAbsent() {
@@ -145,19 +144,6 @@ func (r *Replica) excuseAbsent() {
 			r.visits.awaited.excuse(member.ID, r.presenceOf(member))
 		}
 	}
-}
-
-// standInForLost reports whether restorers who were away for a day make a quorum with holders who have stayed away.
-// Unless some have, no saved write can be on those restorers alone.
-func (r *Replica) standInForLost(restorers []peerid.ID, at ring.Position) bool {
-	back := quorum.Count(restorers, r.hasLost)
-	isOther := func(id peerid.ID) bool { return !slices.Contains(restorers, id) }
-	return back > 0 && back+quorum.Count(r.Overlay.LostHolders(at), isOther) >= ring.Quorum
-}
-
-func (r *Replica) hasLost(member peerid.ID) bool {
-	_, lost := r.Overlay.Lost(member)
-	return lost
 }
 
 func (a *awaited) isEmpty() bool {
@@ -209,7 +195,7 @@ func (p promise) silence() time.Duration { return min(time.Since(p.heard), time.
 func (p promise) hasLapsed() bool { return p.silence() > gapsKept }
 
 func (p promise) within(asked span) (parts []span) {
-	for _, set := range [...]spans{p.Gaps, p.Homes} {
+	for _, set := range [...]spans{p.Gaps, p.Homes, p.Relayed} {
 		for _, s := range set {
 			if part, hit := overlap(s, asked); hit && p.heeded {
 				parts = append(parts, part)
@@ -219,12 +205,43 @@ func (p promise) within(asked span) (parts []span) {
 	return parts
 }
 
-func (a *awaited) restorersAt(at ring.Position) (members []peerid.ID) {
+// restorersIn returns those who are awaited in some spans, in the order of their keys.
+func (a *awaited) restorersIn(flagged spans) (all []wire.Restorer) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for member, p := range a.by {
-		if len(p.within(span{Lo: at, Hi: at})) > 0 {
-			members = append(members, member)
+	for id, p := range a.by {
+		if where := (spans{}).plus(p.within(span{Hi: math.MaxUint64})...).within(flagged); len(where) > 0 {
+			all = append(all, wire.Restorer{Member: peerid.Peer{ID: id, Addr: p.Addr}, Where: where, Signers: p.Signers})
+		}
+	}
+	slices.SortFunc(all, func(x, y wire.Restorer) int { return bytes.Compare(x.Member.ID[:], y.Member.ID[:]) })
+	return all
+}
+
+// relay takes other replicas' word on a restorer in place of their last, which stays in the kept spans.
+// It reports whether that has changed anything.
+func (a *awaited) relay(said wire.Restorer, kept spans) (changed bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	p := a.by[said.Member.ID]
+	relayed := p.Relayed.within(kept).plus(said.Where...)
+	if changed = !slices.Equal(relayed, p.Relayed); len(said.Where) > 0 {
+		p.heeded, p.heard, p.Addr = true, time.Now(), said.Member.Addr
+		p.addSigners(said.Signers)
+	}
+	if p.Relayed = relayed; changed || len(said.Where) > 0 {
+		a.by[said.Member.ID] = p
+	}
+	return changed
+}
+
+// relayed returns the members that are awaited on other replicas' word.
+func (a *awaited) relayed() (members []peerid.Peer) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for id, p := range a.by {
+		if len(p.Relayed) > 0 {
+			members = append(members, peerid.Peer{ID: id, Addr: p.Addr})
 		}
 	}
 	return members
@@ -294,17 +311,6 @@ func (a *awaited) within(asked span) spans {
 	return claimedByQuorum(claims)
 }
 
-func (a *awaited) homesOf(which func(peerid.ID) bool) (homes []span) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for member, p := range a.by {
-		if len(p.Homes) > 0 && which(member) {
-			homes = append(homes, p.Homes...)
-		}
-	}
-	return homes
-}
-
 func (a *awaited) dropLapsed() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -323,7 +329,7 @@ var sortedCBOR, _ = cbor.CoreDetEncOptions().EncMode()
 func (a *awaited) encoded(member peerid.ID) (encoded []byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if p := a.by[member]; p.heeded && len(p.Gaps)+len(p.Homes) > 0 && !p.hasLapsed() {
+	if p := a.by[member]; p.heeded && len(p.Gaps)+len(p.Homes)+len(p.Relayed) > 0 && !p.hasLapsed() {
 		encoded, _ = sortedCBOR.Marshal(p) // which cannot fail
 	}
 	return encoded

@@ -45,6 +45,8 @@ type leasing struct {
 	startedOver int64
 	// seatedOnSide tells a member of that side from a returner that is only now joining it, and has saved nothing there.
 	seatedOnSide bool
+	// appliedAt is the last acceptedAt that the table's losses have been given.
+	appliedAt int64
 	// calling says that some roll call has peers to ask.
 	calling bool
 	// waitsAt is where it waits for a turn to join, and announced says that it needs none any more.
@@ -118,7 +120,7 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 	level := stands.Level
 	passed := l.passage(level, now)
 	next, renamed := l.follow(old.waited(l.passed, passed), self.Pos, level, now)
-	if stands.Breaks != old.breaks || l.splitHealed(stands) {
+	if stands.Breaks != old.breaks {
 		next.noteBreak(func(*stretch) bool { return true }, l.sureAt, l.Clock.Now(), stands.OnlySplitSince(old.breaks))
 	}
 	if level == standing.CutOff || now-l.lastStep > 2*ageing {
@@ -132,7 +134,7 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 	}
 
 	if level != standing.CutOff {
-		next = l.renew(next, level, now)
+		next = l.renew(next, now)
 	}
 	// This follows the renewal, since a fellow that has yet to notice still vouches for the past.
 	rivalled := func(s *stretch) bool { return s.BrokenUntil == 0 && l.mayHaveRivals(s, stands) }

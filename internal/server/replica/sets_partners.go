@@ -34,8 +34,8 @@ type partner struct {
 	asked, heard time.Duration
 	stretches    wire.Report
 	memory       *lease.Memory
-	// awaited is where that report flags what is being restored.
-	awaited []span
+	// restorers are those for whom that report flags pages.
+	restorers []wire.Restorer
 	// askedAbout is where that report has all of its stretches.
 	askedAbout spans
 	// attendance is its answer in that poll to a roll call since attendedSince.
@@ -179,7 +179,7 @@ func (l *leasing) wantReplicas(w interests, s *stretch, needy bool) []lease.Set 
 	for _, m := range s.roll.ask {
 		w.copyFrom(s, false, m.Peer)
 		in := w.in[m.ID]
-		in.rollSince = min(cmp.Or(in.rollSince, s.RollSince()), s.RollSince())
+		in.rollSince = min(cmp.Or(in.rollSince, s.CallSince()), s.CallSince())
 	}
 	return append(sets, s.Named)
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"slices"
@@ -84,7 +83,7 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 	polled, err := wire.PollMethod.Call(call, r.Endpoint, in.peer, request)
 	cancel()
 	if len(polled.Changed) > wire.MaxStretches || len(polled.Changes) > wire.MaxChanges ||
-		len(polled.Awaited) > wire.MaxLacking ||
+		len(polled.Restorers) > wire.MaxRestorers || slices.ContainsFunc(polled.Restorers, wire.Restorer.Oversized) ||
 		polled.Attendance != nil && !polled.Attendance.Within(wire.MaxAbsentees) ||
 		polled.Memory != nil && !polled.Memory.Within(wire.MaxFellows) {
 		err = transport.ErrBadReply
@@ -143,7 +142,7 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 	p.attendance, p.attendedSince = polled.Attendance, request.RollSince
 	p.askedAbout = spansOf(request.Arc)
 	if p.asked, p.memory = asked, polled.Memory; polled.Digest != request.Seen {
-		p.stretches, p.awaited, p.digest = polled.Stretches, polled.Awaited, polled.Digest
+		p.stretches, p.restorers, p.digest = polled.Stretches, polled.Restorers, polled.Digest
 		for i := range p.stretches {
 			p.stretches[i].History = p.stretches[i].History.Shifted(r.Clock.Elapsed() - polled.Clock)
 		}
@@ -151,7 +150,7 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 			p.stretches, p.digest, p.invented = nil, 0, time.Now()
 		}
 	}
-	r.hearAwaited()
+	r.hearOfRestorers()
 	if r.disagreesWith(p) {
 		r.Overlay.SyncWith(in.peer)
 	}
@@ -217,16 +216,13 @@ func (r *Replica) servePoll(ctx context.Context, from peerid.Peer, poll wire.Pol
 	if poll.Recall {
 		polled.Memory = new(r.stamps.recall(stands))
 	}
-	encoded, err := codec.Marshal(&polled.Stretches)
+	polled.Restorers = r.restorersOn(asked)
+	encoded, err := codec.Marshal([]any{&polled.Stretches, polled.Restorers})
 	if err != nil {
 		return polled, err
 	}
-	polled.Awaited = r.awaitedOn(asked)
-	for _, s := range polled.Awaited {
-		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, uint64(s.Lo)), uint64(s.Hi))
-	}
 	if polled.Digest = crc32.ChecksumIEEE(encoded) | 1; polled.Digest == poll.Seen {
-		polled.Stretches, polled.Awaited, polled.Clock = nil, nil, 0
+		polled.Stretches, polled.Restorers, polled.Clock = nil, nil, 0
 	} else if poll.Seen != 0 {
 		polled.Stretches = polled.Stretches.Abridged()
 	}

@@ -7,13 +7,12 @@ import (
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/dht/lease"
-	"github.com/murmur-search/murmur/internal/dht/standing"
 	"github.com/murmur-search/murmur/internal/hot/handover"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // renew applies the partners' reports to every stretch in the window.
-func (l *leasing) renew(t *table, level standing.Level, now time.Duration) (next *table) {
+func (l *leasing) renew(t *table, now time.Duration) (next *table) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	wall, stands := l.Clock.Now(), l.Overlay.Standing()
@@ -31,11 +30,10 @@ func (l *leasing) renew(t *table, level standing.Level, now time.Duration) (next
 			next.stretches = append(next.stretches, s)
 			continue
 		}
-		if s.tried = now; level == standing.Whole {
-			s.State = s.Age(wall)
-		}
+		s.tried = now
 		for _, s := range l.cutToReports(s) {
-			l.renewer.Ousted = s.MayLackSets() && l.Overlay.Ousted(l.arcOfSets(&s))
+			l.renewer.Ousted = (s.MayLackSets() || s.BrokenUntil != 0) && l.Overlay.Ousted(l.arcOfSets(&s))
+			l.renewer.Alone = l.renewer.Ousted && !stands.Large && !l.mayHaveRivals(&s, stands)
 			l.renewStretch(&s, now, wall)
 			next.stretches = append(next.stretches, s)
 		}

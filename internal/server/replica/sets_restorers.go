@@ -93,7 +93,7 @@ func (r *Replica) presenceOf(member peerid.Peer) wire.Presence {
 		return wire.Listed
 	case r.Overlay.Misses(member.ID):
 		return wire.Missed
-	case r.hasLost(member.ID):
+	case r.Overlay.Lost(member.ID):
 		return wire.LongGone
 	}
 	return wire.Stranger

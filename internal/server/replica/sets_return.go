@@ -34,10 +34,7 @@ func (l *leasing) noteReturn(stands standing.Report, broken, renamed bool) {
 	returned := l.sureAt > 1 && stands.WholeAt-l.sureAt >= int64(standing.LongAway/time.Second)
 	if stands.StartedOver != 0 && renamed {
 		// One that came to its side as a borrower remembers nobody as lost, but a small side sees the view fill.
-		met := len(l.near) + quorum.Count(l.near, func(m overlay.Member) bool {
-			_, lost := l.Overlay.Lost(m.ID)
-			return lost
-		})
+		met := len(l.near) + quorum.Count(l.near, func(m overlay.Member) bool { return l.Overlay.Lost(m.ID) })
 		returned, l.met = returned || met > l.met, met
 	}
 	if returned || l.startedOver != 0 && (broken || stands.StartedOver == 0) {
@@ -139,30 +136,23 @@ func (r *Replica) restoreAll(began time.Duration) bool {
 }
 
 // bringAll goes on until quorums hold all that this peer does, or they would no longer take it.
-// It restores what they refuse, unless that has just been done.
+// It restores what they refuse, unless that has just been done. Ranges that lost this peer have a mark meanwhile.
 func (r *Replica) bringAll(began time.Duration, restored bool) bool {
 	var restoring sync.WaitGroup
 	defer restoring.Wait()
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	flag, endFlags := r.flagRefused()
-	defer endFlags()
 	t, todo := r.newTour(), spansOf(ring.Arc{})
 	// unrestored is where it has yet to begin, and underWay where it has.
 	var unrestored, underWay spans
 	if !restored {
 		unrestored = todo
 	}
-	// The children are looked for once for their flags, and once more when the tables have merged.
-	var strayed spans
-	peeked, walked, ended := restored, restored, async.NewSignal()
+	walked, ended := restored, async.NewSignal()
 	for {
 		last := false
 		goesOn := r.repeatPasses(began, ended, func(merged bool) bool {
 			shown := t.pass(todo)
-			if !peeked && !merged && len(shown.pending) == 0 {
-				strayed, peeked = spansOfShards(r.lostAmong(ctx, r.children())), true
-			}
 			if merged {
 				todo, unrestored = todo.minus(shown.held...), unrestored.minus(shown.held...)
 			}
@@ -170,7 +160,7 @@ func (r *Replica) bringAll(began time.Duration, restored bool) bool {
 				underWay, unrestored = unrestored.minus(shown.pending...), unrestored.within(shown.pending)
 				if !walked && len(shown.pending) == 0 {
 					underWay = underWay.plus(spansOfShards(r.lostAmong(ctx, r.children()))...)
-					strayed, walked = nil, true
+					walked = true
 				}
 				if lost := underWay; len(lost) > 0 {
 					restoring.Go(func() {
@@ -183,7 +173,6 @@ func (r *Replica) bringAll(began time.Duration, restored bool) bool {
 				t = r.newTour() // others may yet bear out what was refused
 			}
 			r.visits.unplaced.Store(new(unrestored.minus(shown.held...).plus(underWay...).minus(shown.shared...)))
-			flag(unrestored.minus(shown.held...).minus(shown.pending...).plus(underWay...).plus(strayed...))
 			last = merged && len(underWay) == 0 && (len(todo) == 0 || r.Clock.Running()-began > standing.LostAfter)
 			return last
 		})

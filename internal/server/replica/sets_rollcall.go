@@ -16,7 +16,9 @@ import (
 // roll is the progress of a stretch's roll call. Older tables share its arrays.
 type roll struct {
 	// began is when it did. Earlier polls say nothing of what a peer may have stored since.
-	began   time.Duration
+	began time.Duration
+	// seeks is the date of the loss whose members it calls, or 0 if it is for a doubt.
+	seeks   int64
 	present []lease.Present
 	ask     []overlay.Member
 }
@@ -47,45 +49,67 @@ func (l *leasing) mayHaveRivals(s *stretch, stands standing.Report) bool {
 	return quorum.Count(stands.Contested, passed.Contains) >= ring.Quorum
 }
 
-// callRolls takes the partners' answers to roll calls, and ends the partial mark where they suffice.
+// callRolls takes the partners' answers to roll calls. It ends doubts and losses where those suffice, and otherwise
+// stops waiting once the day is over, or the operator has accepted the loss.
 func (l *leasing) callRolls(t *table, stands standing.Report, now time.Duration) {
 	l.calling = false
 	for i := range t.stretches {
 		s := &t.stretches[i]
-		if stands.Level != standing.Whole || !s.held() || s.RollSince() == 0 || l.mayHaveRivals(s, stands) {
+		if stands.Level != standing.Whole || !s.held() || s.CallSince() == 0 || l.mayHaveRivals(s, stands) {
 			s.roll = roll{}
 			continue
 		}
-		if s.roll.began == 0 {
-			s.roll.began = now
+		if s.roll.began == 0 || s.roll.seeks != s.seeks() {
+			s.roll = roll{began: now, seeks: s.seeks()}
 		}
 		if !s.Fresh(now) || !s.Settled() || s.confirmed != nil {
 			continue // its own set is polled anyway, and an anchor there would make the call needless
 		}
-		l.takeAttendance(s)
-		known := l.Overlay.Roll(ring.Arc{From: s.Lo - 1, To: s.Lo - 1}, s.RollSince())
-		own := lease.Present{
-			Report:     lease.Report{From: l.self, History: s.History, Memory: l.renewer.Memory},
-			Attendance: l.attendance(known, stands, s.RollSince()), Restarted: !s.Proven,
-		}
-		present := append([]lease.Present{own}, s.roll.present...)
-		markPushedOut(present, known.Members)
-		state, progress := s.Call(lease.Roll{
-			From: s.Lo, Members: known.Members, Whole: known.Whole, Retired: known.Retired,
-			Present: present, Place: l.Rules.Position, Now: now,
-		}, l.Clock.Now())
-		if len(progress.Ask) != len(s.roll.ask) || !state.Partial() {
-			l.Log.Debug("called the roll", "to", s.Hi, "whole", !state.Partial(), "present", len(s.roll.present), "constant", progress.Constant, "unheard", progress.Unheard, "asking", len(progress.Ask))
-		}
-		s.State, s.roll.ask = state, progress.Ask
-		if !s.Partial() {
-			s.roll = roll{}
+		if l.takeAttendance(s); s.Partial() {
+			l.callRoll(s, stands, now)
+		} else {
+			l.seekLost(s, stands)
 		}
 		l.calling = l.calling || len(s.roll.ask) > 0
 	}
+	l.acceptLosses(t)
 	l.Overlay.SetDoubtful(slices.ContainsFunc(t.stretches, func(s stretch) bool {
 		return s.rank < ring.Replicas && (s.DoubtUntil != 0 || s.Partial() && s.Fresh(now))
 	}))
+}
+
+func (l *leasing) callRoll(s *stretch, stands standing.Report, now time.Duration) {
+	givesUp := l.stopsWaiting(s, stands)
+	if !s.Rooted && !givesUp {
+		s.roll = roll{} // it has no past, so it calls only to learn whom it will miss
+		return
+	}
+	known := l.Overlay.Roll(ring.Arc{From: s.Lo - 1, To: s.Lo - 1}, s.CallSince())
+	present := append([]lease.Present{l.ownAnswer(s, known, stands)}, s.roll.present...)
+	markPushedOut(present, known.Members)
+	call := lease.Roll{
+		From: s.Lo, Members: known.Members, Whole: known.Whole, Retired: known.Retired,
+		Present: present, Place: l.Rules.Position, Now: now,
+	}
+	state, progress := s.Call(call, l.Clock.Now())
+	if len(progress.Ask) != len(s.roll.ask) || !state.Partial() {
+		l.Log.Debug("called the roll", "to", s.Hi, "whole", !state.Partial(), "present", len(s.roll.present),
+			"constant", progress.Constant, "unheard", progress.Unheard, "asking", len(progress.Ask))
+	}
+	s.State, s.roll.ask = state, progress.Ask
+	if s.Partial() && givesUp && now-s.roll.began >= lease.Forbearance { // by then all who can have answered
+		l.giveUp(s, call)
+	}
+	if !s.Partial() {
+		s.roll = roll{}
+	}
+}
+
+func (l *leasing) ownAnswer(s *stretch, known standing.Roll, stands standing.Report) lease.Present {
+	return lease.Present{
+		Report:     lease.Report{From: l.self, History: s.History, Memory: l.renewer.Memory},
+		Attendance: l.attendance(known, stands, s.CallSince()), Restarted: !s.Proven,
+	}
 }
 
 // markPushedOut takes the members in ring order, from the range on.
@@ -102,7 +126,7 @@ func (l *leasing) takeAttendance(s *stretch) {
 	defer l.mu.Unlock()
 	for _, m := range s.roll.ask {
 		p := l.partners[m.ID]
-		if p == nil || p.attendance == nil || p.asked < s.roll.began || p.attendedSince > s.RollSince() || p.source.lying() ||
+		if p == nil || p.attendance == nil || p.asked < s.roll.began || p.attendedSince > s.CallSince() || p.source.lying() ||
 			len(spans{s.span}.minus(p.covered...)) > 0 || l.handovers.offers.AnyOpenBy(m.ID, s.span) {
 			continue
 		}

@@ -149,9 +149,12 @@ func (t *table) windowProven() bool {
 }
 
 // spans returns where the peer keeps a copy.
-func (t *table) spans() (all spans) {
+func (t *table) spans() spans { return t.spansWhere(func(*stretch) bool { return true }) }
+
+// spansWhere returns that for some of the stretches.
+func (t *table) spansWhere(which func(*stretch) bool) (all spans) {
 	for i := range t.stretches {
-		if t.stretches[i].bare {
+		if t.stretches[i].bare || !which(&t.stretches[i]) {
 			continue
 		}
 		if s, n := t.stretches[i].span, len(all)-1; n >= 0 && all[n].Hi+1 == s.Lo {
@@ -282,6 +285,9 @@ type savedVotes struct {
 	Informed  bool        `cbor:"2,keyasint,omitzero"`
 	Bare      bool        `cbor:"3,keyasint,omitzero"`
 	OnlySplit bool        `cbor:"4,keyasint,omitzero"`
+	DoubtGap  int64       `cbor:"5,keyasint,omitzero"`
+	BrokenGap int64       `cbor:"6,keyasint,omitzero"`
+	Loss      lease.Loss  `cbor:"7,keyasint,omitzero"`
 }
 
 // MarkFounded records that a store holds every write for its peer's window, as a founder's does.
@@ -311,6 +317,7 @@ func (t *table) save(st store.Store, run uint32) error {
 		saved.Stretches = append(saved.Stretches, savedStretch{Span: s.span, Named: s.firm().Named, History: history})
 		votes = append(votes, savedVotes{
 			Forced: history.Forced, Informed: history.Informed, Bare: s.bare, OnlySplit: history.OnlySplit,
+			DoubtGap: history.Gaps.Doubt, BrokenGap: history.Gaps.Broken, Loss: history.Loss,
 		})
 	}
 	encodedVotes, err := codec.Marshal(votes)
@@ -367,6 +374,7 @@ func loadTable(st store.Store, now time.Duration) (t *table, founded bool, err e
 		}
 		state := lease.State{Named: s.Named, History: s.History}
 		state.Forced, state.Informed, state.OnlySplit = votes[i].Forced, votes[i].Informed, votes[i].OnlySplit
+		state.Gaps, state.Loss = lease.Gaps{Doubt: votes[i].DoubtGap, Broken: votes[i].BrokenGap}, votes[i].Loss
 		t.stretches = append(t.stretches, stretch{
 			span: s.Span, State: state.Restarted(now + quorum.AnswerLife),
 			name: s.Named.Name(), writeName: s.Named.Replicas().Name(), bare: votes[i].Bare,

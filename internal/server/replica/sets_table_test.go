@@ -100,15 +100,18 @@ func putSavedTable(t *testing.T, encoded []byte) store.Store {
 	return st
 }
 
-// A later release must still open this, and must not take its word that it is caught up.
+// firstReleasesTable has one stretch, in doubt.
+const firstReleasesTable = "" +
+	"82f4818382050981582601000000000000000000000000000000000000000000000000000000000000000a000001581b" +
+	"868181582602000000000000000000000000000000000000000000000000000000000000000a000002581b" +
+	"8181582603000000000000000000000000000000000000000000000000000000000000000a000003581bf51863f5f5"
+
+// A later release must still open that, and must not take its word that it is caught up.
 func TestASavedTableComesBackUnproven(t *testing.T) {
-	const pinned = "82f4818382050981582601000000000000000000000000000000000000000000000000000000000000000a000001581b" +
-		"868181582602000000000000000000000000000000000000000000000000000000000000000a000002581b" +
-		"8181582603000000000000000000000000000000000000000000000000000000000000000a000003581bf51863f5f5"
 	history := lease.History{Open: []lease.Set{{peerOf(2)}}, Owed: []lease.Set{{peerOf(3)}}, Rooted: true, DoubtUntil: 99, Proven: true, Active: true}
 	history.Forced = history.Owed
 	saved := &table{stretches: []stretch{{span: span{Lo: 5, Hi: 9}, State: lease.State{Named: lease.Set{peerOf(1)}, History: history, AsOf: time.Hour}}}}
-	old, current := putSavedTable(t, must(hex.DecodeString(pinned))), putSavedTable(t, nil)
+	old, current := putSavedTable(t, must(hex.DecodeString(firstReleasesTable))), putSavedTable(t, nil)
 	if err := saved.save(current, 7); err != nil {
 		t.Fatal(err)
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/lease"
-	"github.com/murmur-search/murmur/internal/dht/standing"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
 	"github.com/murmur-search/murmur/internal/proto/reconcile"
@@ -26,16 +25,17 @@ var errManyGaps = errors.New("a visitor has much that cannot be taken on its wor
 
 // visitor compares another peer's copy of a span with ours. A copied entry shows no admission, so it is taken only from
 //
-//   - a member of our own sets, as in any repair;
-//   - a member that held the range, and has been away for over a day; or
-//   - any member that has been away that long, if two more show a gap in the same shard.
+//   - a member of our own sets, as in any repair; or
+//   - a member that has been away for over a day, if two more show a gap in the same shard.
 //     They may have saved it among themselves.
+//
+// A holder that the range has lost needs no visit: its loss has it copied.
 type visitor struct {
 	*Replica
 	peer peerid.Peer
 	visitKey
-	// absence is asked for at the first gap. What a member of our sets brings without one, our lease accounts for.
-	absence *absence
+	// lost is asked for at the first gap. What a member of our sets brings without a day away, our lease accounts for.
+	lost    *bool
 	lacking spans
 	unflag  func()
 }
@@ -149,7 +149,7 @@ func (v *visitor) fetch(ctx context.Context, request wire.Fetch) (last shard.Key
 			taken = append(taken, e)
 		}
 	}
-	if len(taken) > 0 && v.unflag == nil && v.absence.lost() {
+	if len(taken) > 0 && v.unflag == nil && *v.lost {
 		// Readers outvote one flag, and yet show its entries. The visitor's round first reaches the fellows, who then flag too.
 		if v.unflag = v.visits.flag(v.span); !async.Sleep(ctx, quorum.RoundTime) {
 			return last, 0, ctx.Err()
@@ -168,10 +168,10 @@ func (v *visitor) weigh(ctx context.Context, e *shard.Entry) (take bool, err err
 	if lacks, err := v.lacks(e); !lacks || err != nil {
 		return false, err
 	}
-	if v.absence == nil {
-		v.absence = new(v.absenceOf(ctx, v.peer, v.span.Lo))
+	if v.lost == nil {
+		v.lost = new(v.wasLost(ctx, v.peer, v.span.Lo))
 	}
-	lost := v.absence.lost()
+	lost := *v.lost
 	if lost && v.visits.noteGap(v.visitKey, here) {
 		// Others are likely to bear it out, and may reach a fellow first. One that is alone gets no second flag.
 		time.AfterFunc(lease.Term, v.visits.flag(v.span))
@@ -201,12 +201,10 @@ func (v *visitor) lacks(e *shard.Entry) (bool, error) {
 	return v.examine(e, e.Key(), v.peer.ID, v.table.Load())
 }
 
-// held reports whether the visitor is in one of our sets at a position, or was a holder there before its absence.
+// held reports whether the visitor is in one of our sets at a position.
 func (v *visitor) held(at ring.Position) bool {
-	if s := v.table.Load().at(at); s != nil && s.isReplica(v.peer.ID) {
-		return true
-	}
-	return v.absence.shows(func(l standing.Lost) bool { return l.Held.Contains(at) })
+	s := v.table.Load().at(at)
+	return s != nil && s.isReplica(v.peer.ID)
 }
 
 // callPatiently repeats a call for as long as the other side puts other things first.

@@ -26,7 +26,7 @@ const (
 	answerWithin = 500 * time.Millisecond
 	// resultKept is how long a visitor has to ask for its result. gapsKept outlasts the pause between its visits.
 	resultKept, gapsKept = time.Minute, 3 * sweepEvery
-	// maxVisits bounds those that are kept, except of members of this peer's sets and those that it has lost.
+	// maxVisits bounds those that are kept, except of members of this peer's table and those that it has lost.
 	// A visitor needs one for each set that we are in.
 	// Keys are cheap, so the other visitors of one host count as one peer.
 	maxVisits, maxVisitsPerPeer = 256, 4 * ring.Replicas
@@ -41,7 +41,7 @@ type visitKey struct {
 // visit is one comparison. Its lacking and failed may be read once over is closed.
 type visit struct {
 	number uint32
-	// host is unset for a member of this peer's sets, or one that it has lost.
+	// host is unset for a member of this peer's table, or one that it has lost.
 	host    netip.Addr
 	over    chan struct{}
 	lacking spans
@@ -261,9 +261,9 @@ func (r *Replica) openVisit(
 	request context.Context, from peerid.Peer, key visitKey, number uint32,
 ) (context.Context, *visit) {
 	ctx, v := r.ctx, &visit{number: number, over: make(chan struct{})}
-	if _, lost := r.Overlay.Lost(from.ID); !lost {
+	if !r.Overlay.Lost(from.ID) {
 		request, ctx = transport.Yielding(request), transport.Yielding(ctx)
-		if !r.table.Load().lists(from.ID) {
+		if !r.table.Load().lists(from.ID) && !r.lists(r.Overlay.Caller(from)) {
 			v.host = transport.HostOf(from.Addr)
 		}
 	}

@@ -11,15 +11,10 @@ import (
 type passage struct {
 	elapsed, running, jumped time.Duration
 	level                    standing.Level
-	// split says that it has been Split since it was last Whole.
-	split bool
 }
 
 func (l *leasing) passage(level standing.Level, now time.Duration) passage {
-	return passage{
-		elapsed: now, running: l.Clock.Running(), jumped: l.Clock.Jumped(), level: level,
-		split: level == standing.Split || level == standing.CutOff && l.passed.split,
-	}
+	return passage{elapsed: now, running: l.Clock.Running(), jumped: l.Clock.Jumped(), level: level}
 }
 
 // waited returns a copy of the table whose waits have moved on by the time that the peer has sat through.
@@ -34,10 +29,4 @@ func (t *table) waited(from, to passage) *table {
 		s.State = s.Wait(ran).Jumped(from.elapsed, to.jumped-from.jumped)
 	}
 	return next
-}
-
-// splitHealed reports whether the other side of a split has just come back. Its day then begins anew,
-// or the mark could run out before the roll has been called.
-func (l *leasing) splitHealed(stands standing.Report) bool {
-	return l.passed.split && !stands.Exact && stands.Level == standing.Whole && stands.StartedOver <= l.sureAt
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
 )
@@ -180,16 +179,12 @@ func (s *secession) replaceReplicas(crashes int) error {
 	return nil
 }
 
-func TestTheFlagOfRestoringOutlastsTwoOfItsReplicas(t *testing.T) {
+func TestTheFlagOfRestoringOutlastsAllOfItsReplicas(t *testing.T) {
 	inSecession(t, func(s *secession) {
-		if err := s.replaceReplicas(2); err != nil {
+		if err := s.replaceReplicas(5); err != nil {
 			s.T.Fatal(err)
 		}
 	})
-}
-
-func TestKnownBugTheFlagOfRestoringEndsWithThreeOfItsReplicas(t *testing.T) {
-	inSecession(t, func(s *secession) { knownbug.Always(s.T, func() error { return s.replaceReplicas(3) }) })
 }
 
 func TestRestorersThatBecomeClientsKeepTheirFlags(t *testing.T) {

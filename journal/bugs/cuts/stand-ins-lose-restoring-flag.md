@@ -1,6 +1,6 @@
 # Two crashes ended the flag of restoring
 
-**Found by** an independent, model-run test on 24 processes. It is fixed only in part.
+**Found by** an independent, model-run test on 24 processes.
 
 **How it showed.** Three members returned from their own side, had their words flagged, and went down. Then two replicas of one word crashed. About 15 s later, whole answers lacked its saved post.
 
@@ -16,6 +16,6 @@
 
 **Cost.** An added field in a poll's reply, of up to 64 spans, which is sent only when the report changes. Beyond 64, a standby also flags what lies between some of them. It takes three upgraded replicas.
 
-**Left.** Once three of the replicas that were visited are gone, the flag ends until a restorer visits again. The remedy is for a new replica to copy its fellows' promises with their ages. We had no time to build that.
+**Later.** Once three of the replicas that were visited were gone, the flag still ended. So polls now name each restorer, and a holder awaits those that three replicas do. It keeps them once it serves as a replica, and takes no more from then on, so no flag keeps itself alive.
 
-**Tests.** `TestTheFlagOfRestoringOutlastsTwoOfItsReplicas` fails without the fix. `TestKnownBugTheFlagOfRestoringEndsWithThreeOfItsReplicas` shows what is left.
+**Test.** `TestTheFlagOfRestoringOutlastsAllOfItsReplicas`.

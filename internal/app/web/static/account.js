@@ -12,10 +12,16 @@ let drawn = null;
 /** A missing shard that another one covers costs no result. */
 export const lacksShard = (answer) => answer.shards.some(({ state, covered }) => state === "missing" && !covered);
 
-/** Says that an answer may lack results. Later pages have those, though they may be newer. */
-export const mayLack = (answer) => lacksShard(answer) || (answer.partial && answer.shards.every(({ covered }) => !covered));
+/** Says that an answer is partial, and that asking again may give a better one. */
+export const isUnsettled = (answer) => answer.partial && !answer.lost;
 
-const ranOutOfTime = (answer) => answer.partial && answer.next !== null && !answer.shards.some(({ state }) => state === "missing");
+/** Says that an answer may lack results. Later pages have those, though they may be newer. */
+export const mayLack = (answer) => lacksShard(answer) || (isUnsettled(answer) && answer.shards.every(({ covered }) => !covered));
+
+const ranOutOfTime = (answer) => isUnsettled(answer) && answer.next !== null && !answer.shards.some(({ state }) => state === "missing");
+
+/** @param {string} time */
+const dated = (time) => new Date(time).toLocaleString();
 
 function say(tone, text) {
   byId("summary").className = tone;
@@ -52,7 +58,10 @@ export function summarize({ kind, query, shown, answer, gaps, isHolding }) {
   const results = kind === "people" ? count(shown, "person", "people") : count(shown, "post");
   const took = `${Math.max(1, Math.round(answer.took_ms))} ms`;
   const unsure = gaps || (mayLack(answer) && !ranOutOfTime(answer));
-  if (unsure && shown === 0) say("bad", "Could not ask: too few of the peers that hold this answered. There may be matches.");
+  const gapUntil = answer.shards.flatMap((shard) => shard.gap_until ?? []).sort().at(-1);
+  if (gapUntil && unsure) say("warn", `Partial: ${results}, but some peers are out of reach, so any from before ${dated(gapUntil)} may be missing.`);
+  else if (gapUntil && !isUnsettled(answer)) say(answer.lost ? "warn" : "", `${results}. Any from before ${dated(gapUntil)} may have been lost.`);
+  else if (unsure && shown === 0) say("bad", "Could not ask: too few of the peers that hold this answered. There may be matches.");
   else if (unsure) say("warn", `Partial: ${results}, but too few peers answered, so some may be missing.`);
   else if (ranOutOfTime(answer)) say("warn", `Partial: ${results} before time ran out. The rest are not searched yet.`);
   else if (shown === 0 && kind === "post") say("", "There is no such post. It may have been deleted.");
@@ -96,7 +105,7 @@ export function drawShards(all) {
   document.dispatchEvent(new CustomEvent("shards", { detail: shards }));
 }
 
-function shardChip({ term, state, responders, covered }) {
+function shardChip({ term, state, responders, covered, gap_until }) {
   const [tone, label, meaning] = {
     responded: ["good", `${count(responders.length, "peer")} answered`, "A quorum answered."],
     skipped: ["", "not needed", "Other shards hold all that this page needs."],
@@ -106,6 +115,6 @@ function shardChip({ term, state, responders, covered }) {
   }[state];
   return element("details", { class: `shard ${tone}` },
     element("summary", {}, element("bdi", {}, term), ` ${label}`),
-    element("p", {}, meaning),
+    element("p", {}, gap_until ? `It may lack posts from before ${dated(gap_until)}.` : meaning),
     ...responders.map((id) => element("code", { title: id }, id.slice(0, 8))));
 }

@@ -124,7 +124,7 @@ async function read(signal) {
     answer.partial = true;
   }
   const [loaded] = answer.results.map((profile) => ({ ...profile, payload: payloadText(profile.payload) }));
-  return { identity, loaded, hasFailed: answer.partial && !loaded };
+  return { identity, loaded, hasFailed: answer.partial && !answer.lost && !loaded };
 }
 
 /** What the member has typed stays. */

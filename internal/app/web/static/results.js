@@ -1,5 +1,5 @@
 // One query and its results: pages, live posts, and catching up after a gap.
-import { clearAccount, drawShards, lacksShard, mayLack, showFailure, summarize } from "./account.js";
+import { clearAccount, drawShards, isUnsettled, lacksShard, mayLack, showFailure, summarize } from "./account.js";
 import { call } from "./api.js";
 import { mutedCard, postCard, postIn, profileCard, renewCard } from "./cards.js";
 import { checkEach, dueMs, isDeleted, noteDeleted, noteFound } from "./deleted.js";
@@ -268,7 +268,7 @@ export class Results {
     drawShards(this.#failure ? [] : this.#answer.shards);
     if (this.#failure?.code === "invalid") return this.#awaitName();
     if (this.#answer && !this.#live) this.#startLive();
-    const isLacking = this.#failure || this.#gaps || (this.#answer.partial && !this.#answer.next);
+    const isLacking = this.#failure || this.#gaps || (isUnsettled(this.#answer) && !this.#answer.next);
     if (this.#overgrown && !isBeingRead()) this.showNewer();
     else if (this.#stale) this.refresh();
     else if (isLacking) this.#retry.timer = setTimeout(() => document.hidden || this.refresh(), this.#retry.ms);
@@ -341,7 +341,7 @@ export class Results {
     });
     offer(byId("newer"), this.#overgrown ? "Show new posts" : held > 0 && `Show ${count(held, "new post")}`);
     if (this.#failure) offer(byId("more"), this.#failure.code !== "invalid" && "Try again");
-    else offer(byId("more"), this.#answer.next ? "Show more" : (this.#gaps || this.#answer.partial) && "Try again");
+    else offer(byId("more"), this.#answer.next ? "Show more" : (this.#gaps || isUnsettled(this.#answer)) && "Try again");
   }
 
   #cardOf(result) {

@@ -1,3 +1,5 @@
+Replaced by [dated gaps](../decisions/dated-gaps.md), whose mark lasts.
+
 # A post whose holders have all died is flagged only for a day
 
 Not fixed.

@@ -1,0 +1,219 @@
+package lease
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/base/ring"
+)
+
+// A range cannot wait for its lost members for ever, since a doubt holds up some writes. When it stops waiting, it
+// keeps a Loss in place of the doubt. That holds up nothing, marks the answers that reach back to its date, and is
+// ended only by the return of the lost.
+
+// MaxMissing bounds Loss.Missing.
+const MaxMissing = 64
+
+// LossState is what has become of a loss. For one date it only rises.
+type LossState uint8
+
+// The states of a loss.
+const (
+	// Lost makes the answers that reach back to its date partial.
+	Lost LossState = iota
+	// Accepted is an operator's word that those answers need only name it.
+	Accepted
+	// Found means that enough of the missing have been copied. It is kept so that a sleeper learns that too.
+	Found
+)
+
+// Loss is the lasting mark of a stretch that has gone on without some who may hold its writes. Its zero is none.
+type Loss struct {
+	// Until is the Unix time of the newest post that can be missing.
+	Until int64     `cbor:"1,keyasint,omitzero"`
+	State LossState `cbor:"2,keyasint,omitzero"`
+	// Missing are the tags of those who have yet to be copied, in ascending order. Nothing is lost once at most Spare
+	// are left. If there are none, no return can show that.
+	Missing []uint32 `cbor:"3,keyasint,omitempty"`
+	Spare   uint8    `cbor:"4,keyasint,omitzero"`
+	// Since is the Unix time after which a disk must not have gone back, for its member to count.
+	Since int64 `cbor:"5,keyasint,omitzero"`
+}
+
+// Stands reports whether posts may be lost.
+func (l *Loss) Stands() bool { return l.Until != 0 && l.State != Found }
+
+// Valid reports whether a peer may keep it.
+func (l *Loss) Valid() bool { return l.State <= Found && len(l.Missing) <= MaxMissing }
+
+// Misses reports whether it waits for a peer.
+func (l *Loss) Misses(id peerid.ID) bool { return slices.Contains(l.Missing, Tag(id)) }
+
+func (l *Loss) compare(other *Loss) int {
+	return cmp.Or(cmp.Compare(l.Until, other.Until), cmp.Compare(l.State, other.State))
+}
+
+func (l *Loss) equal(other *Loss) bool {
+	return l.compare(other) == 0 && l.Since == other.Since && l.awaitsTheSame(other)
+}
+
+func (l *Loss) awaitsTheSame(other *Loss) bool {
+	return l.Spare == other.Spare && slices.Equal(l.Missing, other.Missing)
+}
+
+// plus returns one mark for an earlier loss and a later one. It is found only when both would be.
+func (l Loss) plus(later Loss) Loss {
+	if !l.Stands() {
+		return later
+	}
+	both := Loss{Until: max(l.Until, later.Until), Since: earlier(l.Since, later.Since)}
+	if len(l.Missing) == 0 || len(later.Missing) == 0 {
+		return both
+	}
+	return both.awaiting(slices.Concat(l.Missing, later.Missing), int(min(l.Spare, later.Spare)))
+}
+
+// awaiting returns the loss with those whose return would end it, if any would.
+func (l Loss) awaiting(missing []uint32, spare int) Loss {
+	missing = slices.Compact(slices.Sorted(slices.Values(missing)))
+	if spare >= 0 && spare < len(missing) && len(missing) <= MaxMissing {
+		l.Missing, l.Spare = missing, uint8(spare)
+	}
+	return l
+}
+
+// GiveUp ends the wait of a peer that is Whole and has a lease. It makes a last roll call, and keeps a Loss unless
+// that shows that all whom it still waits for are hearsay.
+func (s State) GiveUp(roll Roll, wall time.Time, as LossState) State {
+	t, progress, done := s.tallyRoll(roll)
+	spare := ring.Quorum - 1 - (progress.Unheard - len(t.unheard))
+	knowsEverySet := s.Rooted && s.listsEverySet() && !s.MayLackSets()
+	missing := s.stillMissing(&t, progress.Constant, knowsEverySet)
+	if !done && !knowsEverySet || slices.ContainsFunc(s.Owed, roll.mostlyCopies) {
+		spare = -1
+	}
+	loss := s.Loss
+	if len(missing) > spare || !s.Rooted {
+		added := Loss{Until: cmp.Or(s.GapUntil(), openGap(wall)), Since: s.partialSince()}
+		loss = loss.plus(added.awaiting(missing, spare))
+		loss.State = as
+	}
+	s.called = max(s.called, s.DoubtUntil)
+	s.History = History{
+		Rooted: true, Proven: s.Proven || s.Active, Active: s.Active, ProvenIn: s.ProvenIn, Loss: loss,
+		Open: s.Open, Left: s.Left,
+	}
+	return s
+}
+
+// stillMissing returns those who may hold writes that the caller of a roll lacks.
+func (s *State) stillMissing(t *tally, constant int, onlyOwed bool) (missing []uint32) {
+	owed := slices.Concat(s.Owed...)
+	for tag := range t.unheard {
+		isOwed := slices.ContainsFunc(owed, func(p peerid.Peer) bool { return Tag(p.ID) == tag })
+		// Where too few have been there throughout, nobody may be left to bear out a true report.
+		if (isOwed || !onlyOwed) && (constant < ring.Confirming || t.roll.attests(tag)) {
+			missing = append(missing, tag)
+		}
+	}
+	for _, p := range t.roll.Present[1:] {
+		if s.MaySaveUnseen(p.From) && !s.counts(p.Report, t.roll.Now) {
+			missing = append(missing, Tag(p.From))
+		}
+	}
+	return missing
+}
+
+// attests reports whether a peer has been a member, by the caller's own knowledge or on the word of a quorum.
+func (roll *Roll) attests(tag uint32) bool {
+	namers := 0
+	for i := range roll.Present {
+		if roll.Present[i].names(tag) {
+			namers += 1 + ring.Quorum*btoi(i == 0)
+		}
+	}
+	return namers >= ring.Quorum || roll.lists(tag)
+}
+
+// Find takes off a loss those who have answered a roll call since, on disks that are not known to have gone back.
+// present has the caller first.
+func (l Loss) Find(present []Present) Loss {
+	isBack := func(tag uint32) bool {
+		i := slices.IndexFunc(present, func(p Present) bool { return Tag(p.From) == tag })
+		return i >= 0 && !present[i].restoredSince(present, l.Since, true)
+	}
+	if !slices.ContainsFunc(l.Missing, isBack) {
+		return l
+	}
+	if l.Missing = slices.DeleteFunc(slices.Clone(l.Missing), isBack); len(l.Missing) <= int(l.Spare) {
+		return Loss{Until: l.Until, State: Found}
+	}
+	return l
+}
+
+// agreedLoss returns the peer's own mark, or a later one that most replicas' worth of holders have. So fewer liars can
+// neither set one nor end one. A peer with no past, whom no other holder gives one, takes the earliest mark on offer.
+func (s *State) agreedLoss(reports []Report, stuck time.Duration) Loss {
+	var marks []*Loss
+	var earliest *Loss
+	for i := range reports {
+		r := &reports[i]
+		if r.Liar || r.VoteOnly {
+			continue
+		}
+		if s.Named.Has(r.From) && r.Loss.compare(&s.Loss) > 0 {
+			marks = append(marks, &r.Loss)
+		}
+		if r.Rooted && (earliest == nil || r.Loss.compare(earliest) < 0) {
+			earliest = &r.Loss
+		}
+	}
+	if needed := s.Named.Replicas().Majority(); len(marks) >= needed {
+		slices.SortFunc(marks, func(a, b *Loss) int { return b.compare(a) })
+		return s.Loss.taking(marks[needed-1], marks, needed)
+	}
+	if !s.Rooted && stuck >= Term && earliest != nil && earliest.compare(&s.Loss) > 0 {
+		return Loss{Until: earliest.Until, State: earliest.State}
+	}
+	return s.Loss
+}
+
+// taking returns the date and state of a later mark, with a list of the missing that needed of some marks agree on.
+func (l Loss) taking(later *Loss, marks []*Loss, needed int) Loss {
+	taken := Loss{Until: later.Until, State: later.State}
+	for _, mark := range marks {
+		same := slices.DeleteFunc(slices.Clone(marks), func(m *Loss) bool { return !m.awaitsTheSame(mark) })
+		if len(same) >= needed && taken.Stands() {
+			taken.Missing, taken.Spare = mark.Missing, mark.Spare
+			for _, m := range same {
+				taken.Since = earlier(taken.Since, m.Since)
+			}
+			return taken
+		}
+	}
+	if l.Until == taken.Until && taken.Stands() {
+		l.State = taken.State
+		return l
+	}
+	return taken
+}
+
+// withoutUnshared keeps a fellow that has given up from ending the peer's own doubt, until the peer has its mark too.
+// So a doubt never goes without a mark in its place, and a liar's mark only keeps that liar from vouching for the past.
+func (s *State) withoutUnshared(r Report) Report {
+	if !r.Loss.Stands() || r.Loss.Until <= s.Loss.Until {
+		return r
+	}
+	if !s.Rooted {
+		r.Rooted, r.Informed = false, r.Rooted || r.Informed
+	}
+	if s.BrokenUntil != 0 && r.BrokenUntil == 0 {
+		r.BrokenUntil, r.SureAt, r.OnlySplit, r.Gaps.Broken = s.BrokenUntil, s.SureAt, s.OnlySplit, s.Gaps.Broken
+	}
+	if s.DoubtUntil != 0 && r.DoubtUntil == 0 {
+		r.Owed, r.Forced, r.DoubtUntil, r.Gaps.Doubt = s.Owed, s.Forced, s.DoubtUntil, s.Gaps.Doubt
+	}
+	return r
+}

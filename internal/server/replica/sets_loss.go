@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/lease"
+	"github.com/murmur-search/murmur/internal/dht/standing"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// stopsWaiting reports whether a stretch's day is over, or its loss accepted.
+// The operator's word frees no write that the set could not save anyway.
+func (l *leasing) stopsWaiting(s *stretch, stands standing.Report) bool {
+	return s.Overdue(l.Clock.Now()) || l.isAccepted(s) && l.maySave(s, s.Lo, stands)
+}
+
+// isAccepted reports whether the operator has accepted a loss since a stretch began to wait.
+func (l *leasing) isAccepted(s *stretch) bool {
+	at := l.acceptedAt.Load()
+	return at != 0 && s.WaitsSince() <= at
+}
+
+func (l *leasing) giveUp(s *stretch, call lease.Roll) {
+	as, before := lease.Lost, s.Loss.Until
+	if l.isAccepted(s) {
+		as = lease.Accepted
+	}
+	if s.State = s.GiveUp(call, l.Clock.Now(), as); s.Loss.Until != before {
+		l.Log.Warn("going on without members that may hold a range's posts", "from", s.Lo, "to", s.Hi,
+			"until", time.Unix(s.Loss.Until, 0).UTC())
+	}
+}
+
+// acceptLosses applies the operator's latest word, once, to the losses that the table has.
+func (l *leasing) acceptLosses(t *table) {
+	if at := l.acceptedAt.Load(); at != l.appliedAt {
+		l.appliedAt = at
+		for i := range t.stretches {
+			if loss := &t.stretches[i].Loss; loss.Stands() {
+				loss.State = lease.Accepted
+			}
+		}
+	}
+}
+
+// AcceptLosses takes the operator's word that answers need not be partial for what has been lost so far.
+func (r *Replica) AcceptLosses() {
+	r.acceptedAt.Store(r.Clock.Now().Unix())
+	r.wake.Raise()
+}
+
+// seeks returns the date of the stretch's loss, unless it has a doubt to call the roll for.
+func (s *stretch) seeks() int64 {
+	if s.Partial() {
+		return 0
+	}
+	return s.Loss.Until
+}
+
+// seekLost copies from the members that a stretch's loss misses, once they are back in the table.
+func (l *leasing) seekLost(s *stretch, stands standing.Report) {
+	s.Loss = s.Loss.Find(append([]lease.Present{l.ownAnswer(s, standing.Roll{}, stands)}, s.roll.present...))
+	s.roll.ask = nil
+	for _, m := range l.view.Members {
+		isIt := func(p lease.Present) bool { return p.From == m.ID }
+		if m.ID != l.self && s.Loss.Misses(m.ID) && !slices.ContainsFunc(s.roll.present, isIt) {
+			s.roll.ask = append(s.roll.ask, *m)
+		}
+	}
+}
+
+// gap returns what a stretch may lack, as far as its own history shows.
+func (s *stretch) gap() (gap wire.Gap) {
+	if s.Loss.Stands() {
+		gap = wire.Gap{Until: s.Loss.Until, Kind: wire.GapLost}
+	}
+	switch until := s.GapUntil(); {
+	case s.Partial() && until == 0:
+		return wire.Gap{}
+	case s.Partial():
+		return wire.Gap{Until: max(gap.Until, until), Kind: wire.GapUnreachable}
+	case s.Loss.State == lease.Accepted:
+		gap.Kind = wire.GapAccepted
+	}
+	return gap
+}
+
+// gapIn returns the role's gap, unless that is a loss from before all of a shard's posts.
+func (role Role) gapIn(s shard.Shard) wire.Gap {
+	if !role.Partial && s.IsLane() && s.Range.Start > posting.OrderAt(time.Unix(role.Gap.Until+1, 0)) {
+		return wire.Gap{}
+	}
+	return role.Gap
+}
+
+// mayBeClosed reports whether a lane may have lost a closure on which its home still relies.
+func (r *Replica) mayBeClosed(lane shard.Shard, role Role) bool {
+	return role.Partial || r.Clock.Now().Sub(time.Unix(role.gapIn(lane).Until, 0)) < foldLasts
+}
+
+// lostUntil returns the date of the latest loss that nobody has accepted, where the peer is a replica.
+func (t *table) lostUntil() (until int64) {
+	for i := range t.stretches {
+		if s := &t.stretches[i]; s.rank < ring.Replicas && s.Loss.State == lease.Lost {
+			until = max(until, s.Loss.Until)
+		}
+	}
+	return until
+}
