@@ -65,6 +65,7 @@ func TestOneThatReturnsToNewcomersCannotPlantAPost(t *testing.T) {
 		plant(planter, "beacon")
 		time.Sleep(2 * time.Minute)
 		c.Retire(ranked[:9], ranked[9:])
+		time.Sleep(time.Minute)
 		c.RunFor(25 * time.Hour)
 		time.Sleep(3 * time.Minute)
 		joinApart(c, 5, ranked[0], nil)

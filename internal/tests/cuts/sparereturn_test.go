@@ -37,6 +37,9 @@ func TestWhatAMemberRestoresAfterADayAwayIsFlagged(t *testing.T) {
 				t.Fatalf("after %v a whole answer lacks the post", time.Since(began))
 			}
 		}
-		c.Expect("beacon", post)
+		// The dead may have held more than the spare copy, so the mark stays.
+		if found := expectGap(c, reader, beacons, api.GapLost, post).Results; len(found) != 1 || found[0].ID != post.ID {
+			t.Errorf("%d posts are found", len(found))
+		}
 	})
 }

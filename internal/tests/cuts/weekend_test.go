@@ -209,10 +209,10 @@ func TestRestartsAndSleepersDoNotLengthenADoubt(t *testing.T) {
 		c.SuspendFor(14 * time.Hour)
 		openAll(c, others, off)
 		time.Sleep(2 * time.Minute)
-		if !inDoubt(c, others[0]) {
+		if answer := Must(others[0].Search(c.Ctx, beacons)); !answer.Unsettled() {
 			t.Fatal("the doubt ends after 21 hours")
 		}
 		c.RunFor(3*time.Hour + 30*time.Minute)
-		c.Eventually("the doubt ends", func() bool { return !inDoubt(c, others[0]) })
+		c.Eventually("the doubt gives way to a loss", func() bool { return Must(others[0].Search(c.Ctx, beacons)).Lost })
 	})
 }

@@ -263,6 +263,7 @@ func TestKnownBugAMoveWhileTwoOfFiveAreDownFlagsAnswers(t *testing.T) {
 		})
 		c.RunFor(25 * time.Hour)
 		time.Sleep(time.Minute)
+		c.AcceptLoss(c.Peers[:3])
 		expectWhole(c.Peers[0])
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -112,11 +113,17 @@ func TestKnownBugMovesJustBeforeACrashFlagASlowRestart(t *testing.T) {
 	})
 }
 
-// flagsForADay is anyFlag, and fails the test if a flag is left a day later.
+// flagsForADay is anyFlag, and fails the test unless a day leaves only losses, whose flags end when they are accepted.
 func flagsForADay(c *Calendar) error {
 	flagged := anyFlag(c.World)
 	c.RunFor(25 * time.Hour)
-	c.Eventually("the flags end after a day", func() bool { return anyFlag(c.World) == nil })
+	c.Eventually("the wait ends after a day", func() bool {
+		return !slices.ContainsFunc(Numbered("word", 24), func(word string) bool {
+			return new(Must(c.Peers[0].Search(c.Ctx, api.Request{Query: word}))).Unsettled()
+		})
+	})
+	c.AcceptLoss(slices.DeleteFunc(slices.Clone(c.Peers), func(p *Peer) bool { return !p.Up }))
+	c.Eventually("the flags end once the loss is accepted", func() bool { return anyFlag(c.World) == nil })
 	return flagged
 }
 

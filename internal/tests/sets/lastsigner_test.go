@@ -40,6 +40,7 @@ func TestAHandoverOutlivesTwoStandInsThatSignedIt(t *testing.T) {
 		t.Log(holdersOfHandovers(c.World, shard.Word("flare").Shard), "of three have the lanes")
 		c.RunFor(25 * time.Hour)
 		neverSilentlyShort(c.World, c.Peers[1], "flare", len(posts), 3*time.Minute)
+		c.AcceptLoss(c.Peers[:3])
 		c.ExpectTied("flare", posts, 100)
 	})
 }
