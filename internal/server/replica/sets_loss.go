@@ -89,6 +89,9 @@ func (s *stretch) gap() (gap wire.Gap) {
 	return gap
 }
 
+// mayLack reports whether the role has a doubt or a loss.
+func (role Role) mayLack() bool { return role.Partial || role.Gap.Kind != wire.NoGap }
+
 // gapIn returns the role's gap, unless that is a loss from before all of a shard's posts.
 func (role Role) gapIn(s shard.Shard) wire.Gap {
 	if !role.Partial && s.IsLane() && s.Range.Start > posting.OrderAt(time.Unix(role.Gap.Until+1, 0)) {

@@ -27,7 +27,7 @@ func (r *Replica) serveWrite(
 		return wire.Reply[wire.Written]{}, err
 	}
 	return r.acknowledge(ctx, request.Body.Shard, wire.RefOf(record.ID, record.Sum), request.Named, func(ctx context.Context) (wire.Written, error) {
-		partial := record.Kind == posting.Profile && r.roleFor(ctx, request.Body.Shard.Position()).Partial
+		partial := record.Kind == posting.Profile && r.roleFor(ctx, request.Body.Shard.Position()).mayLack()
 		written, err := r.write(ctx, &request.Body, record)
 		if errors.Is(err, errNoAdmission) {
 			return wire.Written{Outcome: wire.NotAdmitted}, nil
