@@ -133,6 +133,13 @@ test("changed fields count for nothing, and changed bytes are forged", async () 
   await assert.rejects(ann.search(heron), { code: "forged" });
 });
 
+test("the latest gap of an answer's shards is passed on", async () => {
+  const shards = ["2020-01-02T00:00:00Z", "2020-01-03T00:00:00Z", undefined].map((gap_until) => ({ gap_until }));
+  lying(changing((answer) => Object.assign(answer, { partial: true, lost: true, shards })));
+  const { partial, lost, gap_until } = await ann.search(heron);
+  assert.deepEqual([partial, lost, gap_until], [true, true, shards[1].gap_until]);
+});
+
 test("a true post that was not asked for is left out", async () => {
   lying(() => honestFetch(`${url}/v1/search?q=${heron}`));
   const queries = ["her", `${heron} egret`, `reply:${question}`, `from:${bob.key}`, `${heron} until:2020-01-01`];

@@ -143,6 +143,7 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	call(200, "POST", "/v1/invitations", `{}`)
 	call(400, "POST", "/v1/invitations", `{"addresses": ["no port"]}`)
 	call(404, "POST", "/v1/peers/retire", `{"peers": ["nobody"]}`)
+	call(202, "POST", "/v1/peers/accept-loss", "")
 	call(200, "DELETE", "/v1/muted/"+key, "")
 	call(200, "GET", "/metrics", "")
 

@@ -61,7 +61,7 @@ func (s *labelSource) read(ctx context.Context, peer Peer, draft Draft) {
 			s.labels = append(s.labels, "to:"+profile.Key)
 		}
 	}
-	s.complete = err == nil && !answer.Partial && len(s.labels) > 0
+	s.complete = err == nil && !answer.Unsettled() && len(s.labels) > 0
 }
 
 func (s *labelSource) readThread(ctx context.Context, peer Peer, id string, hasRoot bool) {

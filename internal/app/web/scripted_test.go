@@ -32,6 +32,8 @@ func TestAnAnswerSaysWhatItIsWorth(t *testing.T) {
 	missing := api.ShardAnswer{Term: "b", State: api.Missing}
 	covered := api.ShardAnswer{Term: "b", State: api.Missing, Covered: true}
 	skipped := api.ShardAnswer{Term: "c", State: api.Skipped}
+	lost, away := responded, missing
+	lost.Gap, lost.GapUntil, away.Gap, away.GapUntil = api.GapLost, time.Now(), api.GapUnreachable, time.Now()
 	shards := func(shards ...api.ShardAnswer) []api.ShardAnswer { return shards }
 	page := openScripted(t, &scriptedPeer{answers: map[string]api.Answer[api.Post]{
 		"none":    {Shards: shards(responded, skipped)},
@@ -39,6 +41,8 @@ func TestAnAnswerSaysWhatItIsWorth(t *testing.T) {
 		"covered": {Partial: true, Shards: shards(responded, covered), Results: postsOf("x")},
 		"gaps":    {Partial: true, Shards: shards(missing), Results: postsOf("x"), Next: new("2")},
 		"gaps2":   {Shards: shards(responded), Results: postsOf("y")},
+		"lost":    {Partial: true, Lost: true, Shards: shards(lost), Results: postsOf("x")},
+		"away":    {Partial: true, Shards: shards(away), Results: postsOf("x")},
 		"deep":    {Partial: true, Shards: shards(responded), Next: new("2")},
 		"deep2":   {Shards: shards(responded), Results: postsOf("x", "y", "z")},
 	}})
@@ -47,6 +51,8 @@ func TestAnAnswerSaysWhatItIsWorth(t *testing.T) {
 		{"silent", "Could not ask: too few", "b missing", ""},
 		{"covered", "1 post ·", "b missing, but covered", ""},
 		{"gaps", "Partial: 1 post, but too few", "b missing", "Partial: 2 posts, but too few"},
+		{"lost", "1 post. Any from before", "a 3 peers answered", ""},
+		{"away", "out of reach, so any from before", "b missing", ""},
 		{"deep", "Partial: 0 posts before time ran out", "a 3 peers answered", "3 posts ·"},
 	} {
 		page.fill("#query", c.query)

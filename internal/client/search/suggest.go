@@ -17,7 +17,7 @@ const minSuggesting = 500 * time.Millisecond
 func (r *Reader) Suggest(ctx context.Context, request api.Request, me Me) (api.Answer[api.Post], error) {
 	start := time.Now()
 	answer, err := r.Posts(ctx, request, me)
-	if err != nil || len(answer.Results) > 0 || answer.Partial || request.Cursor != "" || r.inTrouble() {
+	if err != nil || len(answer.Results) > 0 || answer.Unsettled() || request.Cursor != "" || r.inTrouble() {
 		return answer, err
 	}
 	took := time.Since(start)

@@ -82,7 +82,7 @@ func (r *Reader) Trending(ctx context.Context, request api.Request, me Me) (api.
 	weights, heard, read := map[string]float64{}, 0, 0
 	for read < len(s.tags) && heard < trendsAtOnce && !answer.Partial {
 		for _, page := range r.wave(within, &s, read, me) {
-			answer.Shards, answer.Partial = append(answer.Shards, page.Shards...), answer.Partial || page.Partial
+			answer.Shards, answer.Partial = append(answer.Shards, page.Shards...), answer.Partial || page.Unsettled()
 			score := trend.ScoreOf(unmuted(page.Results, me), r.Verifier.Now())
 			if score.Posts >= minTrendPosts {
 				answer.Results = append(answer.Results, api.Trend{Tag: s.tags[read], Posts: score.Posts, Authors: score.Authors})
