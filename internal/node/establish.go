@@ -34,6 +34,8 @@ type self struct {
 	rules   network.Rules
 	secret  transport.Secret
 	founder bool
+	// seed gave the rules, if the peer has joined in this run.
+	seed peerid.ID
 }
 
 type savedSelf struct {
@@ -93,7 +95,7 @@ func establish(ctx context.Context, cfg *Config) (s self, isNew bool, err error)
 		if s.rules, err = foundingRules(ctx, cfg); err == nil {
 			cfg.Log.Info("founding a network", "public", s.rules.Public, "closed", s.rules.Closed)
 		}
-	} else if s.rules, err = askRules(ctx, cfg, &s.secret); err == nil {
+	} else if s.rules, s.seed, err = askRules(ctx, cfg, &s.secret); err == nil {
 		err = agree(cfg, s.rules)
 	}
 	if err == nil {
@@ -150,11 +152,11 @@ func foundingRules(ctx context.Context, cfg *Config) (network.Rules, error) {
 	return rules, err
 }
 
-// askRules also trades an invitation's ticket for the secret.
-func askRules(ctx context.Context, cfg *Config, secret *transport.Secret) (network.Rules, error) {
+// askRules also names the seed that gave them, and trades an invitation's ticket for the secret.
+func askRules(ctx context.Context, cfg *Config, secret *transport.Secret) (network.Rules, peerid.ID, error) {
 	seeds, err := cfg.lookUp(ctx, cfg.JoinNames...)
 	if seeds = append(seeds, cfg.Join...); len(seeds) == 0 {
-		return network.Rules{}, BadSetting("address to join", err)
+		return network.Rules{}, peerid.ID{}, BadSetting("address to join", err)
 	}
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
@@ -176,11 +178,11 @@ func askRules(ctx context.Context, cfg *Config, secret *transport.Secret) (netwo
 			<-told
 		}
 	}()
-	rules, err := firstFittingRules(ctx, cfg, secret, seeds)
+	rules, seed, err := firstFittingRules(ctx, cfg, secret, seeds)
 	if err != nil && errors.Is(context.Cause(ctx), errExpired) {
 		err = errExpired
 	}
-	return rules, err
+	return rules, seed, err
 }
 
 var errExpired = api.Errorf(api.ErrInvalid, "cannot join: the invitation has expired; ask a member for a new one")
@@ -189,43 +191,43 @@ var errExpired = api.Errorf(api.ErrInvalid, "cannot join: the invitation has exp
 // One that cannot be understood may also be of the network that is meant, so the rest are then not awaited for ever.
 func firstFittingRules(
 	ctx context.Context, cfg *Config, secret *transport.Secret, seeds []netip.AddrPort,
-) (network.Rules, error) {
+) (network.Rules, peerid.ID, error) {
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	var misunderstood error
 	for unasked, asked := slices.Clone(seeds), 0; len(unasked) > 0 && asked < len(seeds); asked++ {
 		rules, from, err := greet(ctx, cfg.Conn, secret, unasked)
 		switch {
-		case !from.IsValid():
-			return rules, cmp.Or(misunderstood, err)
+		case !from.Addr.IsValid():
+			return rules, from.ID, cmp.Or(misunderstood, err)
 		case err == nil && (cfg.Invited == nil || cfg.Invited.Network == rules.ID()):
-			return rules, nil
+			return rules, from.ID, nil
 		case err != nil && misunderstood == nil:
 			misunderstood = err
 			time.AfterFunc(seedPatience, giveUp)
 		}
-		unasked = slices.DeleteFunc(unasked, func(seed netip.AddrPort) bool { return seed == from })
+		unasked = slices.DeleteFunc(unasked, func(seed netip.AddrPort) bool { return seed == from.Addr })
 	}
-	return network.Rules{}, cmp.Or(misunderstood, api.Errorf(api.ErrInvalid,
+	return network.Rules{}, peerid.ID{}, cmp.Or(misunderstood, api.Errorf(api.ErrInvalid,
 		"cannot join: the peers at %v are of another network than the invitation; ask for a new one", seeds))
 }
 
 // greet returns the rules of the first seed that answers. It names that seed even if it cannot understand it.
 func greet(
 	ctx context.Context, conn transport.PacketConn, secret *transport.Secret, seeds []netip.AddrPort,
-) (rules network.Rules, from netip.AddrPort, err error) {
+) (rules network.Rules, from peerid.Peer, err error) {
 	welcome, err := transport.Hello(ctx, conn, *secret, seeds...)
 	if other, is := errors.AsType[*transport.VersionError](err); is {
-		return rules, other.Addr, fmt.Errorf("cannot join: %w\n%s", err, upgradeAdvice)
+		return rules, peerid.Peer{Addr: other.Addr}, fmt.Errorf("cannot join: %w\n%s", err, upgradeAdvice)
 	} else if err != nil {
 		return rules, from, fmt.Errorf("joining %v: %w", seeds, err)
 	}
 	if *secret != nil && welcome.Secret == nil { // of another network, whatever rules it gives
-		return rules, welcome.Peer.Addr, nil
+		return rules, welcome.Peer, nil
 	}
 	*secret = welcome.Secret
 	rules, err = network.Decode(welcome.Greeting)
-	return rules, welcome.Peer.Addr, err
+	return rules, welcome.Peer, err
 }
 
 // agree checks the rules that the caller set against the network's.

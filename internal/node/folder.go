@@ -8,14 +8,12 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 )
 
-// A founder that has lost its folder founds a second network, and only the calls of the old members show it.
-// Anyone could make such calls, so the founder reports them and goes on.
-
 // foreignCallMemory outlasts the pauses at which members call one that they have lost.
 const foreignCallMemory = time.Hour
 
 const foreignCallAdvice = "If this machine has lost its folder, it has founded a second, empty network. " +
-	"Stop it, and start it on an empty --dir with --join and a member that you know. Otherwise nothing."
+	"Stop it, and start it on an empty --dir with --join and a member that you know. " +
+	"Otherwise nothing, or 'murmur accept-loss' on most storing peers if answers are partial."
 
 // foreignCall is the last one from a peer of another network.
 type foreignCall struct {
@@ -26,8 +24,12 @@ type foreignCall struct {
 func (c *foreignCall) isRecent() bool { return c != nil && time.Since(c.at) < foreignCallMemory }
 
 func (n *Node) noteForeignCall(from netip.AddrPort) {
-	if last := n.foreignCall.Swap(&foreignCall{from, time.Now()}); !last.isRecent() && n.secret == nil {
+	switch last := n.foreignCall.Swap(&foreignCall{from, time.Now()}); {
+	case n.secret != nil: // it cannot ask the caller, whose address anyone could have forged
+	case !last.isRecent():
 		n.cfg.Log.Warn("a peer of another network calls this founder", "peer", from, "advice", foreignCallAdvice)
+	case last.from != from: // a network that has saved a post has two more members
+		n.noteRefounding(n.clock.Now().Add(-time.Since(n.started)).Unix())
 	}
 }
 

@@ -20,3 +20,28 @@ The advice is to join a member that the operator knows, and not the caller.
 **What no design can notice.** If no old member ever calls, the founder has the same command, folder and packets as a true one.
 
 **Tests.** `TestAFounderThatHasLostItsFolderSaysThatTheOldMembersCall` and `TestCallsFromAnotherNetworkDoNotStopATrueFounder`.
+
+## A mark of loss
+
+Reporting was not enough: two newcomers made the second network whole, and its answers then lacked the first one's posts with no flag.
+Flagging had been rejected because a stranger could flag a true network, with no way out. A dated mark of loss has one, and holds up no write.
+
+**Decision.** If two addresses of other networks call an open founder in its first ten minutes, or before it has three members, it marks all that is older than its founding as lost.
+It tells the members that have joined already. Each heeds only the peer that it joined, and only while it is new itself, and passes the word on. Later members inherit the mark with their ranges. `murmur accept-loss` ends the flags.
+
+| Rejected | Why |
+|---|---|
+| A one-off command to found, and an error for an empty folder without `--join` | `murmur node` on an empty folder must found a network. |
+| A note outside the folder | A new disk loses that too, and the folder is to be all of a peer's state. |
+| A network id that follows from the address, so that the founder comes back to its own | Unrelated networks at one private address would mix, and an empty disk would claim the whole history. |
+| Turning newcomers away once called | They can come before the calls, which are minutes apart after a long absence. |
+| One caller | A network that has saved a post has two more members. A single stray peer should flag nothing. |
+
+**Measured,** in virtual time with four old members, the mark came 11 s after the founding, and after 28 or 80 s if the founder had been down for 20 minutes. The 11 s are mostly the 5 s between a founder's hellos to callers.
+Newcomers that come sooner answer with no flag until then.
+
+**Cost.** A stranger with two sockets, who knows a founder's address in its first ten minutes, makes its operators accept a loss that never was. So does founding anew at the address of a network that still runs.
+
+**Left.** A closed founder cannot check who calls, and marks nothing. Its old invitations are refused, so nobody joins it unawares.
+
+**Test.** `TestNewcomersToAFoundersSecondNetworkFlagTheirAnswers`.

@@ -59,6 +59,8 @@ const (
 	Ahead    uint8 = 70
 	Vote     uint8 = 80
 	Trends   uint8 = 96
+
+	Refounded uint8 = 170
 )
 
 // names does not compile if two methods share a code.
@@ -111,6 +113,8 @@ var names = [256]string{
 	Ahead:    "ahead",
 	Vote:     "vote",
 	Trends:   "trends",
+
+	Refounded: "refounded",
 }
 
 // Name returns a method's name, for reports.

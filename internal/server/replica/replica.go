@@ -97,6 +97,8 @@ type Replica struct {
 	diskFull atomic.Bool
 	// acceptedAt is the Unix time at which the operator last accepted a loss in this run, or 0.
 	acceptedAt atomic.Int64
+	// notedLoss is the date of a loss that the table has yet to take, or 0.
+	notedLoss atomic.Int64
 	// veteran says that the peer has been in a replica set, as far as its table shows.
 	veteran atomic.Bool
 	// wake asks the leasing loop to look at new reports.

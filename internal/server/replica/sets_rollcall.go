@@ -72,6 +72,7 @@ func (l *leasing) callRolls(t *table, stands standing.Report, now time.Duration)
 		}
 		l.calling = l.calling || len(s.roll.ask) > 0
 	}
+	l.takeNotedLoss(t)
 	l.acceptLosses(t)
 	l.Overlay.SetDoubtful(slices.ContainsFunc(t.stretches, func(s stretch) bool {
 		return s.rank < ring.Replicas && (s.DoubtUntil != 0 || s.Partial() && s.Fresh(now))

@@ -1,14 +1,12 @@
 package disks_test
 
 import (
-	"errors"
 	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/net/invitation"
@@ -107,26 +105,57 @@ func TestAFounderThatHasLostItsFolderFlagsItsAnswers(t *testing.T) {
 	})
 }
 
-// The three see what they would in TestCallsFromAnotherNetworkDoNotStopATrueFounder.
-func TestKnownBugNewcomersJoinAFoundersSecondNetwork(t *testing.T) {
-	OverDays(t, 5, 0, func(t *testing.T, c *Calendar) {
-		founder := refound(c)
-		c.Grow(2)
-		time.Sleep(Due)
-		knownbug.Always(t, func() error {
-			if c.WrongAnswers(founder, []string{"fete"}, 1) > 0 {
-				return errors.New("a whole answer lacks a post of the first network")
-			}
-			return nil
+func TestNewcomersToAFoundersSecondNetworkFlagTheirAnswers(t *testing.T) {
+	for name, c := range map[string]struct{ down, alone time.Duration }{
+		"at once":                         {},
+		"after the calls":                 {alone: time.Minute},
+		"before the calls, now far apart": {down: 20 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			OverDays(t, 5, 0, func(t *testing.T, w *Calendar) {
+				founder := refoundAfter(w, c.down)
+				time.Sleep(c.alone)
+				w.Grow(2)
+				time.Sleep(Due + c.down/4)
+				flags := func(readers ...*Peer) {
+					t.Helper()
+					for _, reader := range readers {
+						if w.WrongAnswers(reader, []string{"fete"}, 1) > 0 {
+							t.Fatal("a whole answer lacks a post of the first network")
+						}
+					}
+				}
+				flags(founder, w.Peers[5], w.Peers[6])
+
+				time.Sleep(15 * time.Minute)
+				w.Grow(8)
+				post := w.Save(founder, api.Draft{Text: "ferry"})
+				w.Restart(founder)
+				time.Sleep(time.Minute)
+				second := append([]*Peer{founder}, w.Peers[5:]...)
+				flags(second...)
+
+				for _, p := range second {
+					Must(0, p.AcceptLoss(w.Ctx))
+				}
+				time.Sleep(time.Minute)
+				answer := Must(founder.Search(w.Ctx, api.Request{Query: "ferry"}))
+				if answer.Partial || len(answer.Results) != 1 || answer.Results[0].ID != post.ID {
+					t.Errorf("once the loss is accepted the answer is %+v", answer)
+				}
+			})
 		})
-	})
+	}
 }
 
 // refound saves a post, and then starts the founder on an empty folder.
-func refound(c *Calendar) (founder *Peer) {
+func refound(c *Calendar) *Peer { return refoundAfter(c, 0) }
+
+func refoundAfter(c *Calendar, down time.Duration) (founder *Peer) {
 	founder = c.Peers[0]
 	c.Save(c.Peers[1], api.Draft{Text: "fete"})
 	c.Kill(founder)
+	time.Sleep(down)
 	founder.Disk = simdisk.NewDisk()
 	c.Start(founder)
 	return founder

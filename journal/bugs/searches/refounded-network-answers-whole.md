@@ -11,7 +11,7 @@ The rule does not depend on the old members' calls, which can take minutes, and 
 
 **Cost.** A new network of one or two says `partial` where it said that nothing matches.
 
-**What is left.** Two newcomers that join by address make the second network whole (`TestKnownBugNewcomersJoinAFoundersSecondNetwork`). An invitation names its network, and is refused there.
+**What was left,** until [a mark of loss](../../decisions/second-network.md#a-mark-of-loss). Two newcomers that joined by address made the second network whole. An invitation names its network, and is refused there.
 The three have the commands, folders and calls of a true network that a stranger calls, as in `TestCallsFromAnotherNetworkDoNotStopATrueFounder`, or of a community that has been founded anew to shut somebody out.
 
 **Test.** `TestAFounderThatHasLostItsFolderFlagsItsAnswers`, which failed for all three readers.
