@@ -25,14 +25,15 @@ var errBadRuling = errors.New("a replica's ruling lacks its proof")
 
 func (p *Publisher) period() uint64 { return wire.PeriodAt(p.Verifier.Now(), p.Rules.Period) }
 
-// admitInTurn keeps a full outbox from flooding a network that is in trouble. Only a first attempt goes at once.
+// admitInTurn keeps a full outbox from flooding a network that is in trouble. Only a first attempt may go at once.
 func (j *job) admitInTurn() (r report) {
 	since := j.waitingSince()
 	if since.IsZero() {
 		j.place = j.inLine(time.Now())
 		since = j.place.Add(j.handicap(len(j.terms()), j.subject))
 	}
-	if j.retrying || j.follows() {
+	behind := j.isBehind()
+	if j.retrying || j.follows() || behind {
 		t := &turn{class: j.classOf(usual), since: since}
 		if j.retrying {
 			t.last = cmp.Or(j.setback, &setback{})
@@ -41,7 +42,7 @@ func (j *job) admitInTurn() (r report) {
 			return report{err: errAgain}
 		}
 		// One that asked nobody last time mostly waits for the rate, which must not use up the others' turns.
-		costs := j.setback != nil || j.follows()
+		costs := j.setback != nil || j.follows() || behind
 		j.setback = nil
 		defer func() { j.queue.end(t, ending{j.setback, r.admission != nil && j.hasSpareUpload()}) }()
 		if !costs {

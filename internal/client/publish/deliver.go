@@ -149,7 +149,7 @@ func (j *job) turnOf(d *delivery, record *posting.Record) *turn {
 // try takes a turn that has been called. It reports false if usable has ended, or the admission is of no use.
 func (j *job) try(usable context.Context, d *delivery, called *turn, record *posting.Record, t *ticket) bool {
 	record = recordFor(d.term.Shard, record)
-	if !j.pay(usable, called, d.cost(record, t)) || !j.current(&t.pass) {
+	if !j.current(&t.pass) || !j.pay(usable, called, d.cost(record, t)) || !j.current(&t.pass) {
 		j.queue.end(called, ending{})
 		return false
 	}

@@ -2,41 +2,49 @@ package publish
 
 import (
 	"context"
-	"math"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"github.com/murmur-search/murmur/internal/net/congestion"
 	"github.com/murmur-search/murmur/internal/net/upload"
 )
 
-// A write can wait and a search cannot. From a strain of yieldAbove, a peer's rounds a second halve with each further
-// halvingStrain, from yieldRounds down to leastRounds. The last is over a usual member's rate, and
-// usualRounds go at once, so peers that feign strain slow only heavy writers.
-const (
-	yieldAbove, halvingStrain             = 0.2, 0.03
-	yieldRounds, leastRounds, usualRounds = 16, 0.3, 32
-)
+// paceCheck is how soon a round that waits for the pace asks again, since the pace may have risen.
+const paceCheck = 250 * time.Millisecond
 
-// yield holds a round back while the network is short of upload, and reports false if ctx ends first.
-func yield(ctx context.Context, rounds *rate.Limiter, strain func() float64) bool {
-	excess := (strain() - yieldAbove) / halvingStrain
-	if excess <= 0 {
-		return true
+// work is what a class's rounds count as.
+func (c class) work() congestion.Work {
+	if c == duties {
+		return congestion.Redundant
 	}
-	rounds.SetLimit(rate.Limit(max(yieldRounds*math.Exp2(-excess), leastRounds)))
-	return rounds.Wait(ctx) == nil
+	return congestion.Needed
 }
 
-// mustYield reports whether some rounds could not all begin at once.
+// paceWait is how long congestion holds back the next round of a class.
+func (p *Publisher) paceWait(c class) time.Duration {
+	if c == news {
+		return 0
+	}
+	return min(p.Endpoint.PaceWait(c.work(), 1), paceCheck)
+}
+
+// mustYield reports whether congestion would keep some rounds waiting.
 func (p *Publisher) mustYield(rounds int) bool {
-	return p.Endpoint.Strain() > yieldAbove && p.yielding.Tokens() < float64(rounds)
+	return p.Endpoint.PaceWait(congestion.Needed, rounds) > paceCheck
+}
+
+// isBehind reports whether a new post would wait for the pace. Its admission then waits too, so that older posts
+// are finished first and it does not lapse unused. A post that is over this device's count must ask at once.
+func (j *job) isBehind() bool {
+	return j.unheardOf && !j.retrying && !j.overCount && j.mustYield(len(j.terms()))
 }
 
 // pay waits until a turn that has been called may send some bytes, and reports false if ctx ends first.
 func (p *Publisher) pay(ctx context.Context, t *turn, bytes int) bool {
 	defer p.queue.paid(t)
-	return (t.class == news || yield(ctx, p.yielding, p.Endpoint.Strain)) && p.Endpoint.AwaitPosting(ctx, bytes)
+	if t.class != news && ctx.Err() == nil {
+		p.Endpoint.SpendPace(t.class.work())
+	}
+	return p.Endpoint.AwaitPosting(ctx, bytes)
 }
 
 // awaitTurn returns when some bytes may be sent outside a round, after those that have waited longer.

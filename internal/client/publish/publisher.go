@@ -14,7 +14,6 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/time/rate"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/async"
@@ -63,11 +62,10 @@ type Config struct {
 // Publisher is safe for concurrent use.
 type Publisher struct {
 	Config
-	ctx      context.Context
-	workers  async.Group
-	queue    queue
-	yielding *rate.Limiter
-	slots    slots
+	ctx     context.Context
+	workers async.Group
+	queue   queue
+	slots   slots
 	// lookingAhead counts the lookups that no round has asked for yet.
 	lookingAhead atomic.Int64
 	// turns maps the names that are held to channels that close when they are let go.
@@ -92,7 +90,7 @@ type Publisher struct {
 func Start(cfg Config) *Publisher {
 	p := &Publisher{Config: cfg, jobs: map[string]*job{}, halted: map[posting.ID]int{}}
 	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
-	p.yielding = rate.NewLimiter(yieldRounds, usualRounds)
+	p.queue.schedule.paceWait = p.paceWait
 	p.found, _ = lru.New[posting.ID, []byte](maxJobs) // fails only for a size below 1
 	p.ctx = p.workers.Open()
 	p.checker = newChecker(p)

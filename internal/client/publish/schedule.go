@@ -28,7 +28,7 @@ const (
 	// bulk are the rounds of a record with many terms.
 	bulk
 	duties
-	// news are first tries at a new post's hashtags. They neither yield to strain nor wait behind rounds that do,
+	// news are first tries at a new post's hashtags. They neither keep to the pace nor wait behind rounds that do,
 	// since a hot tag's page is cheap to serve only while new posts fill it.
 	news
 )
@@ -119,6 +119,8 @@ type schedule struct {
 	// payer is the one turn that waits for upload, so that none is promised to a round that gives up further back.
 	payer *turn
 	added int
+	// paceWait, if set, says how long congestion holds back the next round of a class.
+	paceWait func(class) time.Duration
 }
 
 func (s *schedule) add(t *turn, now time.Time) {
@@ -173,16 +175,14 @@ func (s *schedule) windowsOf(t *turn) []*window {
 func (s *schedule) next(now time.Time) (first *turn, wake time.Time) {
 	for _, line := range s.waiting {
 		t := line[0]
-		free := s.payer == nil || t.class == news
-		for _, w := range s.windowsOf(t) {
-			paused := w.opensAt.After(now)
-			if paused && (wake.IsZero() || w.opensAt.Before(wake)) {
-				wake = w.opensAt
-			}
-			free = free && !paused && w.running < w.places
+		if first != nil && t.compare(first) > 0 {
+			continue
 		}
-		if free && (first == nil || t.compare(first) < 0) {
+		free, at := s.isFree(t, now)
+		if free {
 			first = t
+		} else if at.After(now) && (wake.IsZero() || at.Before(wake)) {
+			wake = at
 		}
 	}
 	if first == nil {
@@ -196,6 +196,23 @@ func (s *schedule) next(now time.Time) (first *turn, wake time.Time) {
 		s.payer = first
 	}
 	return first, time.Time{}
+}
+
+// isFree reports whether a turn may be called. If it waits only for time to pass, retryAt is when to ask again.
+func (s *schedule) isFree(t *turn, now time.Time) (free bool, retryAt time.Time) {
+	if s.payer != nil && t.class != news {
+		return false, now
+	}
+	for _, w := range s.windowsOf(t) {
+		if w.running >= w.places || w.opensAt.After(now) {
+			return false, w.opensAt
+		}
+	}
+	if s.paceWait == nil {
+		return true, now
+	}
+	wait := s.paceWait(t.class)
+	return wait == 0, now.Add(wait)
 }
 
 func (s *schedule) paid(t *turn) {

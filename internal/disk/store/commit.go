@@ -10,6 +10,10 @@ import (
 // maxBatchUpdates keeps a steady stream of updates from putting off the first one's sync for ever.
 const maxBatchUpdates = 256
 
+// A disk is backlogged while backlogUpdates wait, and a commit takes backlogTime longer than one of lightValues does.
+// Slow commits alone do not show that, since fewer writes may not make them quicker.
+const backlogUpdates, lightValues, backlogTime = 8, 8, 250 * time.Millisecond
+
 // Medium is what differs between a file and a simulated disk.
 type Medium interface {
 	View(func(Reader) error) error
@@ -44,10 +48,11 @@ type committer struct {
 	waiting  atomic.Int32  // Updates that are certain to take the turn.
 	shortage shortage
 	// heldSince is when the turn was taken, or nil. Its holder may wait for the disk long before it commits.
-	heldSince  atomic.Pointer[time.Time]
-	commitTime atomic.Int64
-	open       *batch
-	closed     bool
+	heldSince atomic.Pointer[time.Time]
+	// commitTime is how long the last commit took, and lightTime the last that changed few values.
+	commitTime, lightTime atomic.Int64
+	open                  *batch
+	closed                bool
 }
 
 // batch is the updates that share a transaction.
@@ -57,7 +62,7 @@ type batch struct {
 	// syncedBytes is the size of the state that it began from.
 	syncedBytes int64
 	updates     int
-	changed     bool
+	changed     int   // How many values.
 	err         error // Fails every update. Final once done is closed.
 	done        chan struct{}
 }
@@ -133,7 +138,7 @@ func (c *committer) takeTurn(b *batch, f func(Writer) error) error {
 		if !keep {
 			b.err = c.Guard(w.undo)
 		}
-		b.changed = b.changed || len(w.replaced) > 0
+		b.changed += len(w.replaced)
 		if b.err != nil || b.updates >= maxBatchUpdates || c.waiting.Load() == 0 {
 			c.finish()
 		}
@@ -157,7 +162,7 @@ func (c *committer) takeTurn(b *batch, f func(Writer) error) error {
 
 func (c *committer) finish() {
 	b := c.open
-	if b.err == nil && b.changed {
+	if b.err == nil && b.changed > 0 {
 		if b.err = c.commit(b); errors.Is(b.err, ErrFull) {
 			c.shortage.note(ForOwn, 1) // The reserve has been given up, and nothing fits until it is back.
 		}
@@ -170,11 +175,23 @@ func (c *committer) finish() {
 
 func (c *committer) commit(b *batch) error {
 	began := time.Now()
-	defer func() { c.commitTime.Store(int64(time.Since(began))) }()
-	return b.tx.Commit(b.totals)
+	err := b.tx.Commit(b.totals)
+	took := int64(time.Since(began))
+	if c.commitTime.Store(took); b.changed <= lightValues {
+		c.lightTime.Store(took)
+	}
+	return err
 }
 
 func (c *committer) CommitTime() time.Duration { return time.Duration(c.commitTime.Load()) }
+
+func (c *committer) Backlogged() bool {
+	since := c.heldSince.Load()
+	if since == nil || c.waiting.Load() < backlogUpdates {
+		return false
+	}
+	return max(c.CommitTime(), time.Since(*since))-time.Duration(c.lightTime.Load()) > backlogTime
+}
 
 func (c *committer) Stalled() bool {
 	since := c.heldSince.Load()

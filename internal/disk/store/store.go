@@ -96,6 +96,8 @@ type Store interface {
 	Stalled() bool
 	// CommitTime is how long the last commit took.
 	CommitTime() time.Duration
+	// Backlogged reports whether updates come faster than the disk takes them.
+	Backlogged() bool
 	// Close waits for the calls in progress. It may be called again.
 	Close() error
 }

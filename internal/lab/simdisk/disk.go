@@ -12,8 +12,9 @@ import (
 // Disk is a simulated disk in memory, for running many peers in one process. It holds no channel
 // or goroutine, so it may be filled outside a synctest bubble and opened inside one.
 type Disk struct {
-	syncDelay atomic.Int64
-	full      atomic.Bool
+	syncDelay  atomic.Int64
+	writeDelay atomic.Int64
+	full       atomic.Bool
 
 	mu      sync.Mutex
 	durable *image // What would survive a power loss.
@@ -49,6 +50,9 @@ func (d *Disk) Snapshot() *Disk {
 
 // SetSyncDelay sets how long a sync takes.
 func (d *Disk) SetSyncDelay(delay time.Duration) { d.syncDelay.Store(int64(delay)) }
+
+// SetWriteDelay sets how much longer a sync takes for each value that it writes.
+func (d *Disk) SetWriteDelay(delay time.Duration) { d.writeDelay.Store(int64(delay)) }
 
 // SetFull sets whether updates that would grow the store fail with ErrFull.
 func (d *Disk) SetFull(full bool) { d.full.Store(full) }
@@ -133,6 +137,7 @@ func (m *mount) Close() error {
 
 // draft is a transaction on a Disk: the next image.
 type draft struct {
+	written int64 // counts the values that have been set
 	image
 	mount *mount
 	owned [store.TableCount]bool // The tables whose edits it has cloned.
@@ -149,6 +154,9 @@ func (d *draft) Set(t store.Table, k, v []byte, _ bool) {
 		l.edits = header.Clone()
 	}
 	d.owned[t] = true
+	if v != nil {
+		d.written++
+	}
 	l.set(k, v)
 }
 
@@ -160,7 +168,7 @@ func (d *draft) Commit(sums store.Totals) error {
 	d.totals = sums
 	d.commits++
 	m, next := d.mount, d.image
-	delay := time.Duration(m.disk.syncDelay.Load())
+	delay := time.Duration(m.disk.syncDelay.Load() + d.written*m.disk.writeDelay.Load())
 	time.Sleep(delay / 2)
 	if err := m.ifPowered(func() { m.disk.durable = &next }); err != nil {
 		return err

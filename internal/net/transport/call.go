@@ -275,7 +275,7 @@ func (e *Endpoint) learn(c *call, f *frame) {
 	// Upkeep and repair go to neighbours, who are no sample of the network.
 	if !c.weighed && !c.habitual && (c.class == Search || c.class == Publish) {
 		c.weighed = true
-		e.strain.note(now, f.has(flagStrained))
+		e.congestion.Answered(now, f.has(flagStrained))
 	}
 	e.versions.answeredAt, c.within = now, nil
 	e.newestAnswered = max(e.newestAnswered, c.startedAt)

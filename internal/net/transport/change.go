@@ -93,7 +93,9 @@ func (e *Endpoint) measure(peer *session, began, now time.Duration) {
 	peer.rtt.add(now - began)
 	rtt, changed := e.watch.note(peer.id, began, now, e.typical.median)
 	if !changed {
-		e.typical.add(now - began)
+		if e.typical.add(now - began); e.typical.samples == settledSamples {
+			e.congestion.RoundTrip(now, e.typical.median)
+		}
 		return
 	}
 	e.typical.restart(rtt)

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/net/congestion"
 )
 
 // PacketConn is the part of *net.UDPConn that an Endpoint needs. Writes must not keep the slice.
@@ -68,6 +69,8 @@ type Config struct {
 	Now func() time.Time
 	// DoubtsNow, if set, says when Now may be too far off to tell whether a ticket has expired.
 	DoubtsNow func() bool
+	// DiskBacklog, if set, says when writes queue for the disk. It must not block.
+	DiskBacklog func() bool
 	// Restarted says that the key has served before, so that recorded requests may have run.
 	Restarted bool
 	// OnOtherNetwork, if set, has callers that cannot be read asked for their greeting, and is told
@@ -99,6 +102,7 @@ type Endpoint struct {
 	restarted bool
 
 	onOtherNetwork func(netip.AddrPort)
+	diskBacklog    func() bool
 
 	ctx     context.Context // ends on Close
 	cancel  context.CancelFunc
@@ -124,7 +128,7 @@ type Endpoint struct {
 	mailboxes      map[Box]*Mailbox
 	passages       map[Box]*passage
 	outflow        outflow
-	strain         strain
+	congestion     congestion.Control
 	work           workLimiter
 	destinations   destinations
 	receivedAt     time.Duration // when any datagram last came
@@ -185,7 +189,7 @@ func New(cfg Config) (*Endpoint, error) {
 		lastUnloaded: assumedRTT,
 		handling:     handlingTimes{},
 	}
-	e.keys.secret, e.onOtherNetwork = cfg.Secret, cfg.OnOtherNetwork
+	e.keys.secret, e.onOtherNetwork, e.diskBacklog = cfg.Secret, cfg.OnOtherNetwork, cfg.DiskBacklog
 	var several bool
 	if e.socket, several = cfg.Conn.(multihomed); !several {
 		e.socket = singleHomed{cfg.Conn}

@@ -59,7 +59,7 @@ const (
 
 	flagBits = iota
 
-	flagStrained = flagWantToken // to a caller: the server is short of upload
+	flagStrained = flagWantToken // to a caller: the server is short of upload or disk
 	flagMissed   = flagAgain     // to a caller: its first transmission never came
 	flagNoParity = flagTimely    // request: a Search reply needs no parity piece
 )

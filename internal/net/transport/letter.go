@@ -86,7 +86,7 @@ func (m Method[Req, Rep]) Await(ctx context.Context, box *Mailbox, from peerid.P
 	select {
 	case <-l.whole:
 		box.e.mu.Lock()
-		box.e.strain.note(box.e.now(), l.strained) // or only the quickest contacts would count, who are the busiest
+		box.e.congestion.Answered(box.e.now(), l.strained) // or only the quickest contacts would count, who are the busiest
 		box.e.mu.Unlock()
 		if l.busy {
 			return rep, ErrBusy

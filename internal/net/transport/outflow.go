@@ -188,13 +188,6 @@ func (e *Endpoint) PressedForUpkeep() bool {
 	return e.Pressed(upload.Upkeep) || e.Pressed(upload.Tending)
 }
 
-// ShortItself reports whether this peer flags its answers as short of upload.
-func (e *Endpoint) ShortItself() bool {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.outflow.Strained(e.now())
-}
-
 // ShareOr returns a share of our own upload, unless that is short and another has more room.
 func (e *Endpoint) ShareOr(share, other upload.Share) upload.Share {
 	e.mu.Lock()

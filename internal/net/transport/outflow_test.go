@@ -217,7 +217,7 @@ func TestCallersLearnOfStrain(t *testing.T) {
 			t.Errorf("the server seems short of upload: %t; the caller: %t", a.Short(b.ID()), b.Short(a.ID()))
 		}
 		time.Sleep(rest)
-		for range 3 * strainMemory {
+		for range 3 * 128 {
 			a.ask(page, b, order{Bytes: 10})
 		}
 		if a.Strained() || a.Short(b.ID()) {

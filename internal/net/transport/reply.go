@@ -156,7 +156,7 @@ func (e *Endpoint) stamp(x *exchange, f *frame) {
 	if f.has(flagToken) && x.addressee == nil {
 		f.setToken(e.tokens.Issue(peerid.Peer{ID: x.key.sender, Addr: x.addr}, e.clock()))
 	}
-	if e.outflow.Strained(now) {
+	if e.marksAnswers(now) {
 		f.flags |= flagStrained
 	}
 	if x.missed {

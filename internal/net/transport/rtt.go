@@ -9,6 +9,8 @@ import (
 const (
 	// assumedRTT stands in until the first answer.
 	assumedRTT = 100 * time.Millisecond
+	// settledSamples is how many round trips it takes for their median to be steady.
+	settledSamples = 32
 	// leastRTT keeps an estimate that moves by ratios off zero.
 	leastRTT = 100 * time.Microsecond
 	// minResendSlack leaves a quick handler time to finish on a very short path.
@@ -49,7 +51,7 @@ type typicalRTT struct {
 
 func (t *typicalRTT) add(sample time.Duration) {
 	// Early samples take large steps, to leave the first guess behind quickly.
-	t.samples = min(t.samples+1, 32)
+	t.samples = min(t.samples+1, settledSamples)
 	step := t.median / time.Duration(t.samples+1)
 	if t.samples == 1 {
 		step = maxResendDelay

@@ -119,7 +119,10 @@ func insist[Req, Rep any](ctx context.Context, c *Client, method transport.Metho
 	served := make(chan wire.Reply[Rep], 1)
 	calls.Go(func() {
 		defer close(served)
-		if !async.Sleep(ctx, max(appealAfter, 3*c.Endpoint.TypicalRTT())) || !c.grievances.appeals.Allow() {
+		if !async.Sleep(ctx, max(appealAfter, 3*c.Endpoint.TypicalRTT())) {
+			return
+		}
+		if !c.grievances.appeals.Allow() || !c.Endpoint.AllowRedundant() {
 			return
 		}
 		if reply, ok := appeal[Rep](ctx, c, method.Code, to, request); ok {

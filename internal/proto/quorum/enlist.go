@@ -33,6 +33,9 @@ func (r *Round[T]) Enlist(alike func(a, b T) bool) {
 		if p.allied != nil || excused || !set.Has(p.ID) || slices.Contains(allies, p.Peer) {
 			continue
 		}
+		if !endpoint.AllowRedundant() {
+			return
+		}
 		to := p.Target
 		// An ally may be hostile, so the next round must not choose alike.
 		to.Via = bailiffs[(int64(i)+r.Now.UnixMilli())%int64(len(bailiffs))]

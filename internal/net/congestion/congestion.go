@@ -1,0 +1,88 @@
+// Package congestion measures how short the network is of upload, processor time or disk, and paces a peer's
+// writes by that. It does no I/O and reads no clock. docs/design/overload.md explains it.
+package congestion
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// markedTarget is the share of marked answers that counts as level 1.
+	markedTarget = 0.2
+	// All answers are marked before any is refused, so marks do not show a deep overload as a long queue does.
+	// Both levels are bounded, or a moment's flood would stop writers for long after it has drained.
+	mostByMarks, mostByDelay = 2.5, 4
+	// Readers act on the share itself, so theirs is steadied over many answers. The pace does its own averaging.
+	steadyAnswers, latestAnswers = 128, 32
+	// While no answers come, what the last ones showed is kept for a moment and then fades.
+	signsKept, signsFade = time.Second, 10 * time.Second
+)
+
+// Control is one peer's view of the network's load. The zero value has seen none.
+// It is not safe for concurrent use, and its times must not go back.
+type Control struct {
+	steady, latest marks
+	delay          delay
+	pace           pace
+}
+
+// Answered counts an answer. A peer marks its answers while it is short of upload or disk.
+func (c *Control) Answered(now time.Duration, marked bool) {
+	c.pace.advance(now, c.level(now))
+	c.steady.note(now, marked, steadyAnswers)
+	c.latest.note(now, marked, latestAnswers)
+}
+
+// RoundTrip takes the median of the latest round trips to all peers.
+func (c *Control) RoundTrip(now, median time.Duration) {
+	c.pace.advance(now, c.level(now))
+	c.delay.note(now, median)
+}
+
+// Marked returns the share of recent answers that were marked.
+func (c *Control) Marked(now time.Duration) float64 { return c.steady.at(now) }
+
+// Queueing reports whether round trips have grown by more than writes may add to them.
+func (c *Control) Queueing(now time.Duration) bool { return c.delay.level(now) > 1 }
+
+// level is the one measure of congestion. It is 0 in an idle network, and writers keep it near 1 in a busy one.
+func (c *Control) level(now time.Duration) float64 {
+	return max(min(c.latest.at(now)/markedTarget, mostByMarks), min(c.delay.level(now), mostByDelay))
+}
+
+// Wait returns how long it is, at the present pace, until so many rounds of some work may begin.
+func (c *Control) Wait(now time.Duration, work Work, rounds int) time.Duration {
+	c.pace.advance(now, c.level(now))
+	return c.pace.wait(work, rounds)
+}
+
+// Spend counts a round that begins, whether or not it has waited.
+func (c *Control) Spend(now time.Duration, work Work) {
+	c.pace.advance(now, c.level(now))
+	c.pace.spent[work]++
+}
+
+// marks is the share of recent answers that were marked.
+type marks struct {
+	share      float64
+	answeredAt time.Duration
+}
+
+// note moves the share so that it remembers about so many answers.
+func (m *marks) note(now time.Duration, marked bool, answers float64) {
+	m.share, m.answeredAt = m.at(now)*(1-1/answers), now
+	if marked {
+		m.share += 1 / answers
+	}
+}
+
+func (m *marks) at(now time.Duration) float64 { return m.share * freshness(now-m.answeredAt) }
+
+// freshness is the weight of a sign of congestion that has some age.
+func freshness(age time.Duration) float64 { return decay(age-signsKept, signsFade) }
+
+// decay is the part of a figure with a mean life that is left after some time.
+func decay(after, life time.Duration) float64 {
+	return math.Exp(-float64(max(after, 0)) / float64(life))
+}

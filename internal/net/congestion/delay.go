@@ -1,0 +1,40 @@
+package congestion
+
+import "time"
+
+const (
+	// Level 1 is a round trip that has grown by allowedGrowth times its base, and by leastAllowed on a short path.
+	allowedGrowth, leastAllowed = 0.75, 40 * time.Millisecond
+	// A base lasts for one to two baseSpans. It must outlast an overload's onset, or the queue would become the base.
+	// A link that has really become slower holds bulk writes back for as long.
+	baseSpan = time.Minute
+	// The median wanders with the peers that are called. The base is the least of its mean over smoothing.
+	smoothing = 4 * time.Second
+	// After so long without a round trip, the peer may be on another link.
+	linkForgotten = 15 * time.Second
+)
+
+// delay compares the median round trip with the least that it has lately been, as LEDBAT does (RFC 6817).
+// Peers that are short of processor time mark no answers, but packets queue for them.
+type delay struct {
+	median, mean, measuredAt time.Duration
+	// least is the least mean since spanFrom, and leastBefore that of the span before.
+	least, leastBefore, spanFrom time.Duration
+}
+
+func (d *delay) note(now, median time.Duration) {
+	d.mean = median + time.Duration(float64(d.mean-median)*decay(now-d.measuredAt, smoothing))
+	switch {
+	case d.median == 0 || now-d.measuredAt > linkForgotten:
+		d.mean, d.least, d.leastBefore, d.spanFrom = median, median, median, now
+	case now-d.spanFrom > baseSpan:
+		d.least, d.leastBefore, d.spanFrom = d.mean, d.least, now
+	}
+	d.median, d.measuredAt, d.least = median, now, min(d.least, d.mean)
+}
+
+func (d *delay) level(now time.Duration) float64 {
+	base := min(d.least, d.leastBefore)
+	allowed := max(allowedGrowth*float64(base), float64(leastAllowed))
+	return float64(max(d.median-base, 0)) / allowed * freshness(now-d.measuredAt)
+}

@@ -1,0 +1,80 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/net/congestion"
+)
+
+const (
+	// strainedAbove is more marked answers than hostile peers can feign.
+	strainedAbove = 0.12
+	// shortFor is how long a peer that marked its answer is taken to be overloaded.
+	shortFor = 20 * time.Second
+)
+
+// Short reports whether a peer has lately said that it is overloaded. Work that others can do should go to them.
+func (e *Endpoint) Short(id peerid.ID) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	s := e.sessions.find(id)
+	return s != nil && e.now() < s.shortUntil
+}
+
+// Strain returns the share of recent answers that came from overloaded peers.
+func (e *Endpoint) Strain() float64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.congestion.Marked(e.now())
+}
+
+// Strained reports whether many peers are overloaded, so that requests should spend time to save bytes.
+// It warns before they have to turn requests away, which costs bytes too.
+func (e *Endpoint) Strained() bool { return e.Strain() > strainedAbove }
+
+// marksAnswers reports whether this peer is short of upload or disk. The caller holds e.mu.
+func (e *Endpoint) marksAnswers(now time.Duration) bool {
+	return e.outflow.Strained(now) || e.diskBacklog != nil && e.diskBacklog()
+}
+
+// ShortItself reports whether this peer marks its answers.
+func (e *Endpoint) ShortItself() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.marksAnswers(e.now())
+}
+
+// Overloaded is ShortItself, and also reports that packets queue, here or at most other peers.
+func (e *Endpoint) Overloaded() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	now := e.now()
+	return e.marksAnswers(now) || e.congestion.Queueing(now)
+}
+
+// PaceWait returns how long congestion holds back so many rounds of this peer's writes.
+func (e *Endpoint) PaceWait(work congestion.Work, rounds int) time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.congestion.Wait(e.now(), work, rounds)
+}
+
+// SpendPace counts such a round as begun.
+func (e *Endpoint) SpendPace(work congestion.Work) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.congestion.Spend(e.now(), work)
+}
+
+// AllowRedundant reports whether a redundant request may go now, and counts it if so.
+func (e *Endpoint) AllowRedundant() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	now := e.now()
+	allowed := e.congestion.Wait(now, congestion.Redundant, 1) == 0
+	if allowed {
+		e.congestion.Spend(now, congestion.Redundant)
+	}
+	return allowed
+}
