@@ -1,3 +1,5 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # A clock that was put right between two offline runs misordered a change of a profile
 
 **Found by** random schedules, in a test of [an earlier fix](corrected-clock-revives-profile.md).

@@ -1,3 +1,5 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # A confirmed edit brought back a field that its device had cleared
 
 **Found by** an independent, model-run test of recent fixes.

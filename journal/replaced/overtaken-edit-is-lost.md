@@ -1,3 +1,5 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # Of two edits to different fields of a profile, one was lost in silence
 
 **Found by** a model's reading of the project's own documents.

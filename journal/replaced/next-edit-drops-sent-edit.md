@@ -1,3 +1,5 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # A device's next edit made its overtaken one vanish
 
 **Found by** an independent test of the fix for [crossing edits](crossing-edits-lose-one.md).

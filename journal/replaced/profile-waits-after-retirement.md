@@ -1,8 +1,10 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # A change of a profile stays pending for a day after half of the members are retired
 
 Open.
 
-**Found by** the fix for [what a retired majority had saved](retired-majority-posts-vanish.md), as one of its costs.
+**Found by** the fix for [what a retired majority had saved](../bugs/cuts/retired-majority-posts-vanish.md), as one of its costs.
 
 **How it shows.** Four of eight peers crash and are retired. Posts are saved again at once, and every change of a profile stays `pending` until the flags end.
 

@@ -1,3 +1,5 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # A held rename was confirmed and called saved, but never made
 
 **Found by** an independent, model-run test of the operator's tools.

@@ -1,3 +1,5 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # An earlier offline edit undid a saved removal, once its clock was put right
 
 **Found by** an independent, model-run test of the clients.

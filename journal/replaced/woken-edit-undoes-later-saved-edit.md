@@ -1,3 +1,5 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # A device that woke signed its old edit over a later one
 
 **Found by** an independent test of the fix for [crossing edits](crossing-edits-lose-one.md), which had caused it.

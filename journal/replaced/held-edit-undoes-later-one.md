@@ -1,3 +1,5 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # A confirmed edit undid what its device had saved since
 
 **Found by** an independent test, as a lead.

@@ -1,3 +1,5 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # An edit whose answer was lost wiped another device's saved edit
 
 **Found by** the fix for [crossing edits](crossing-edits-lose-one.md), which left it without a test.

@@ -1,3 +1,5 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # An edit that its own device had undone was held
 
 **Found by** an independent, model-run test of the fixes.

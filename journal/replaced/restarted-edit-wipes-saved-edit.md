@@ -1,3 +1,5 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # A sent edit that met a restart wiped another device's saved edit
 
 **Found by** an independent test of the fix for [crossing edits](crossing-edits-lose-one.md).

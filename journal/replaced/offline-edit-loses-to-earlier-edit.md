@@ -1,3 +1,5 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # An offline edit was dropped, and an older value of its field won
 
 **Found by** an independent, model-run test on real processes.

@@ -1,6 +1,8 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # An edit of a removed profile was called saved
 
-**Found by** an independent, model-run test of the fixes to writes. It came with [the earlier write to a slow disk](../load/late-under-strain.md).
+**Found by** an independent, model-run test of the fixes to writes. It came with [the earlier write to a slow disk](../bugs/load/late-under-strain.md).
 
 **How it showed.** A phone changed the bio of a profile that a laptop had removed, during a stall of 1.7 s. The reply was `saved`, and nothing was written.
 

@@ -1,3 +1,5 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # An edit was held for a version that was never saved
 
 **Found by** rerunning an independent test's script for an earlier bug. 4fead28f passes it.

@@ -1,3 +1,5 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # Of three crossing edits, or with a second edit in an outage, a saved one was lost
 
 **Found by** an independent, model-run test on real processes.

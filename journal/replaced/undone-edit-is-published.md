@@ -1,3 +1,5 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # A bio that its own device had cleared was published
 
 **Found by** an independent, model-run test of the fixes.

@@ -1,3 +1,5 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # Of an app's two edits through two peers, one was lost
 
 **Found by** the fix for [crossing edits](crossing-edits-lose-one.md), which left it.

@@ -1,3 +1,5 @@
+Replaced by [profiles that merge field by field](../decisions/profiles-by-fields.md).
+
 # The latest edit of a profile was held after a cut and a restart
 
 **Found by** the project's schedules of cuts, on seed 4104. It came with the hold for clocks that may have been put right.
