@@ -26,7 +26,7 @@ const (
 	// refBytes is that of a reference or a hand-over, tieBytes the rest of a sum, and pageBytes the rest of a page.
 	refBytes, tieBytes, pageBytes = 14, 9, 120
 	// RelayedBytes is what a relay adds: the votes for its page, and a few tombstones.
-	RelayedBytes = 150*vote.Ample + 130*wire.FewShadows
+	RelayedBytes = 150*vote.Most + 130*wire.FewShadows
 	// fewMatchesBytes is what one datagram earns, and enough for most queries of three words or of one whole name.
 	fewMatchesBytes = 2200
 	// longPageBytes is what two earn. Posts in some languages fill it.
@@ -78,12 +78,25 @@ func (s *scan) routesFor(ctx context.Context, plan *readPlan, first bool) <-chan
 	if len(plan.given) > 0 {
 		return nil
 	}
+	if len(plan.routes) > 0 {
+		return replay(plan.routes)
+	}
 	how := overlay.RouteOptions{Class: transport.Search}
 	var ticket *wire.Ticket
 	if plan.ahead, ticket = s.readAhead(ctx, plan); ticket != nil {
 		how = lookupFor(wire.Errand{Ticket: ticket})
 	}
 	return s.Overlay.Route(ctx, plan.read.Shard.Position(), how)
+}
+
+// replay gives known routes as a lookup would.
+func replay(known []overlay.Route) <-chan overlay.Route {
+	routes := make(chan overlay.Route, len(known))
+	for _, route := range known {
+		routes <- route
+	}
+	close(routes)
+	return routes
 }
 
 // drive runs a read of a source until it has a page or ctx ends.
@@ -127,6 +140,7 @@ func (s *scan) drive(ctx context.Context, g *gather, first bool) gathered {
 		g.takeUnproven()
 	}
 	failure := *g.failure()
+	failure.cutShort = time.Since(g.FollowedAt()) < g.TimeToAnswer()
 	for _, page := range g.ranked(g.Answers()) {
 		failure.marks = append(failure.marks, page.Body.Marks...)
 	}
