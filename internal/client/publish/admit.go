@@ -159,7 +159,7 @@ func (j *job) freeSlot() {
 func (j *job) takesSlot(record *posting.Record) bool {
 	switch {
 	case j.isDuty(): // a holder's is already on its author's shard
-		return false
+		return record.Kind == posting.Profile && !j.follows()
 	case record.Kind == posting.Tombstone:
 		// A post may be pending for any time on another device, or in a backup. With a slot, its tombstone can get there first.
 		return j.postUnknown && !j.Admitted && !record.ID.IsCutoff()

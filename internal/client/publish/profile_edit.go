@@ -32,7 +32,7 @@ func (j *job) readyProfile() error {
 		return errAgain
 	}
 	if j.planned.record != nil && j.planned.record != j.subject { // the admission has shown a later version
-		if _, err := j.See([]*posting.Record{j.subject}); err != nil {
+		if err := j.seeThrough(j.subject); err != nil {
 			return err
 		}
 	}
@@ -125,14 +125,26 @@ func (j *job) signMerged() error {
 }
 
 // holdBelow asks the user about an edit that a version stands in the way of. That is nil if there is no profile.
-func (j *job) holdBelow(newest *posting.Record) (err error) {
-	if newest != nil {
-		_, err = j.See([]*posting.Record{newest})
-	}
+func (j *job) holdBelow(newest *posting.Record) error {
 	version := max(newest.Fields().Version(), 1)
-	err = cmp.Or(err, j.changeCaution(func(c caution) caution { return c.overtakenBy(version) }))
+	err := cmp.Or(j.seeThrough(newest), j.changeCaution(func(c caution) caution { return c.overtakenBy(version) }))
 	j.wakeEdits()
 	return cmp.Or(err, errAgain)
+}
+
+// seeThrough notes another device's version as seen, and takes on the duty to save it. One replica may be all that
+// has it, and this peer would otherwise be the only one ever to show it.
+func (j *job) seeThrough(version *posting.Record) error {
+	if seen := j.Seen(j.record.Author); posting.Merge(seen, version) == seen {
+		return nil
+	}
+	defer j.wake(false)
+	duty := task{Record: version.Raw, Pause: 1}
+	err := j.Store.Update(func(w store.Writer) error { return duty.put(w, dutyKey(version.ID, version.Sum)) })
+	if err == nil {
+		_, err = j.See([]*posting.Record{version})
+	}
+	return err
 }
 
 // wakeEdits has the author's waiting and held edits look again.

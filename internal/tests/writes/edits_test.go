@@ -40,7 +40,7 @@ func TestAnOfflineEditChangesOnlyItsOwnFields(t *testing.T) {
 			t.Fatalf("the old name finds %+v", old)
 		}
 
-		// The tablet has never seen the profile, so it asks before it replaces anything.
+		// The tablet has not seen the rename, so it asks before it replaces that.
 		rewrite := api.ProfileChange{Username: new("stork"), DisplayName: new(""), Bio: new("nests")}
 		Must(tablet.Confirm(w.Ctx, editOffline(tablet, rewrite, api.ByProfile)[0].ID))
 		w.ExpectProfile(key, "stork//nests/picture")
@@ -48,6 +48,20 @@ func TestAnOfflineEditChangesOnlyItsOwnFields(t *testing.T) {
 		Must(laptop.RemoveProfile(w.Ctx, ""))
 		editOffline(phone, api.ProfileChange{Bio: new("back")}, api.ByProfile)
 		w.ExpectProfile(key, "")
+	})
+}
+
+func TestANewDevicesOfflineEditIsNotHeldForTheProfileThatItCameTo(t *testing.T) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+		laptop := w.Phone()
+		key := Must(laptop.SetProfile(w.Ctx, api.ProfileDraft{Username: "heron", Bio: "old", Payload: []byte("p")})).Key
+		phone := w.LaptopOf(laptop)
+		time.Sleep(Due)
+		Offline(phone, true)
+		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("new")}))
+		Offline(phone, false)
+		w.Drain(phone)
+		w.ExpectProfile(key, "heron//new/p")
 	})
 }
 
@@ -173,7 +187,7 @@ func TestSavingAnOldProfileAnewDoesNotDropAPendingRename(t *testing.T) {
 		for _, device := range []*Peer{laptop, phone} {
 			Must(device.CreateIdentity(w.Ctx, api.DefaultIdentity, node.SecretOf(key.PrivateKey)))
 		}
-		Must(phone.Profile(w.Ctx, key.hex))
+		time.Sleep(time.Second) // in which the phone reads the profile of the secret that it was given
 		Offline(phone, true)
 		Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "egret"}))
 		w.Restart(laptop)
@@ -185,10 +199,12 @@ func TestSavingAnOldProfileAnewDoesNotDropAPendingRename(t *testing.T) {
 }
 
 func TestAProfileIsNotSavedOnOneReplicasWordOfALaterOne(t *testing.T) {
-	for _, username := range []string{"", "stork"} {
+	for username, want := range map[string]string{"": "", "stork": "stork///"} {
 		t.Run(username, func(t *testing.T) {
 			afterOneReplicasWord(t, username, func(w *World, phone *Peer, key string) {
-				Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID))
+				held := w.ExpectHeld(phone, api.ByProfile)[0]
+				w.ExpectProfile(key, want) // the version that holds the edit is seen through
+				Must(phone.Confirm(w.Ctx, held.ID))
 				w.ExpectProfile(key, "egret///")
 			})
 		})

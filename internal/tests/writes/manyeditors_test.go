@@ -212,7 +212,7 @@ func TestDevicesAndAnAppEndAlikeWithNoEditLost(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			InWorld(t, 6, 1000, func(t *testing.T, w *World) {
 				key := newOwnKey()
-				e := &editing{World: w, rng: rand.New(rand.NewPCG(seed, w.Rand.Uint64())), key: key.hex}
+				e := &editing{World: w, rng: rand.New(rand.NewPCG(seed, rand.Uint64())), key: key.hex}
 				for range 5 {
 					e.peers = append(e.peers, w.Phone())
 				}
