@@ -64,8 +64,15 @@ export function remember(key, profile, askedAt) {
     if (known.size > maxKnown) known.delete(known.keys().next().value);
   }
   for (const label of document.querySelectorAll(`.who[data-key="${CSS.escape(key)}"]`)) draw(label, profileOf(key));
-  if (before && before.profile?.version !== profileOf(key)?.version) document.dispatchEvent(new Event("redraw"));
+  if (before && contentOf(before.profile) !== contentOf(profileOf(key))) document.dispatchEvent(new Event("redraw"));
 }
+
+/**
+ * Tells a profile's contents apart. The version alone does not, since a merge has that of its latest part.
+ * @type {(profile?: {version: number, username: string, display_name: string, bio: string, payload?: string}) => string}
+ */
+export const contentOf = (profile) =>
+  JSON.stringify([profile?.version, profile?.username, profile?.display_name, profile?.bio, profile?.payload]);
 
 const profileOf = (key) => known.get(key)?.profile;
 

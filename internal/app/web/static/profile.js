@@ -196,9 +196,11 @@ async function save(event) {
 }
 
 /** A profile has no receipt to read again. It is saved if it has left the outbox and the peer shows its outcome. */
-export function trackProfile(line, identity, change, { key, version, state }) {
+export function trackProfile(line, identity, change, { key, state }) {
   const savedNote = `Your profile is ${change.remove ? "removed" : "updated"}.`;
-  const isIn = (profile) => profile?.version === version || Object.entries(change).every(([field, value]) => profile && (profile[field] ?? "") === value);
+  // The version proves nothing, since another device's change can have the same.
+  const asSaved = (field, value) => (field === "username" ? value.trim().replace(/^@/, "") : value);
+  const isIn = (profile) => Object.entries(change).every(([field, value]) => profile && (profile[field] ?? "") === asSaved(field, value));
   line.show(state, state === "pending" ? pendingNote : savedNote);
   line.whilePending(async () => {
     await loadPending();

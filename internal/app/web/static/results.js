@@ -7,7 +7,7 @@ import { arrange, byId, count, keepingPlace, setText } from "./dom.js";
 import { chosenName } from "./identity.js";
 import { keepFollowing } from "./live.js";
 import { isMuted } from "./mute.js";
-import { isRemembered, newestOf, remember, renewLabels } from "./names.js";
+import { contentOf, isRemembered, newestOf, remember, renewLabels } from "./names.js";
 
 const [firstRetryMs, lastRetryMs] = [2000, 30_000];
 // The list grows by itself to at most this many more than the member asked for, and then starts afresh.
@@ -346,7 +346,7 @@ export class Results {
 
   #cardOf(result) {
     const drawn = this.#cards.get(idOf(result));
-    const version = String(result.version);
+    const version = contentOf(result);
     if (drawn && (result.isMuted || drawn.dataset.version === version)) return renewCard(drawn, result);
     const card = (result.isMuted ? mutedCard : this.kind === "posts" ? postCard : profileCard)(result);
     card.dataset.version = version;
