@@ -46,7 +46,18 @@ func (holdingPeer) Pending(context.Context) ([]api.PendingWrite, error) {
 }
 
 func (h holdingPeer) ChangeProfile(ctx context.Context, change api.ProfileChange) (api.ProfileReceipt, error) {
+	h.mu.Lock()
+	if change.Bio != nil {
+		h.profile.DisplayName, h.profile.Bio = *change.DisplayName, *change.Bio
+	}
+	h.mu.Unlock()
 	return api.ProfileReceipt{Key: stranger, Version: h.profile.Version, State: api.Pending}, h.write(ctx, change)
+}
+
+func (h holdingPeer) Profile(ctx context.Context, key string) (api.Answer[api.Profile], error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.scriptedPeer.Profile(ctx, key)
 }
 
 func TestAHeldEditIsNotTakenForTheProfile(t *testing.T) {
@@ -64,6 +75,24 @@ func TestAHeldEditIsNotTakenForTheProfile(t *testing.T) {
 		t.Fatal("the form's bio was not sent")
 	}
 	page.sees("#activity", "Your profile is updated")
+}
+
+// tyingPeer calls an edit pending under the version that another device's has, and then lists nothing.
+type tyingPeer struct{ *scriptedPeer }
+
+func (p tyingPeer) ChangeProfile(ctx context.Context, change api.ProfileChange) (api.ProfileReceipt, error) {
+	return api.ProfileReceipt{Key: stranger, Version: p.profile.Version, State: api.Pending}, p.write(ctx, change)
+}
+
+func TestAnEditIsNotCalledSavedForItsVersionAlone(t *testing.T) {
+	page := open(t, linkTo(t, tyingPeer{&scriptedPeer{
+		writes: make(chan any, 1), identities: []api.Identity{{Name: "default", Key: stranger}},
+		profile: api.Profile{Username: "ada", Bio: "another device's", Version: 7},
+	}}).url)
+	page.click("#open-profile")
+	page.hasValue("#username", "ada")
+	page.fill("#display-name", "Ada"+kb.Enter)
+	page.sees("#activity", "does not have this change")
 }
 
 // cutoffPeer begins every purge a minute ago, and is on a link that carries only a patient page of one post.
