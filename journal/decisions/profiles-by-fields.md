@@ -48,6 +48,7 @@ The sum of pure counters would grow with each merge too, but not under a flag.
 - **Any carried field made an edit final.** One that was half carried and half lost could be neither confirmed nor cancelled (seed 92).
 - **Checking before a confirmation** whether the profile is removed. The device's view was stale, so it refused for good.
 - **Not spreading the version that holds an edit.** It looked needless, as its own writer does that. On real processes that writer was the only replica to have it, and died. The held device was then the only peer to show it.
+- **Calling any held edit `cancelled`,** since the fields that it has lost can no longer show. An independent checker of real processes had seen such edits before they lost. That cancel is a 409, as it was.
 - **Holding a new device's first offline edit.** It had seen nothing, so everything was in its way. A peer now reads the profile when it is given a secret.
 
 ## Under a flag
@@ -72,7 +73,7 @@ Twenty members in virtual time, a writer 20 ms from them, and the mean of ten ch
 - A record with counters is 25 bytes longer. The shards of an old name answer a rename with the version that they had, though the writer needs that only under a flag.
 - **More questions of one kind.** An offline change of a field that another device had set earlier, unseen, used to win by the clock, and is now held. Trusting a confirmed clock would spare most of these, and lose an edit if the network's time went back. Edits of other fields are no longer held.
 - A merged profile can be 9 kB, and takes up to four verifications.
-- An app's edit that crosses a removal stays on the replicas, unshown, until the key's next change. If a rename has crossed the removal too, and wins, that edit shows after all, even if it was held and cancelled.
+- An app's edit that crosses a removal stays on the replicas, unshown, until the key's next change. If a rename has crossed the removal too, and wins, that edit shows after all, even if it was held and given up.
 - Two crossing changes can give two contents one `version`. A peer and the JavaScript module remember each field, so neither goes back.
 - The peer did not shrink. About 1,070 lines went and 1,230 came, of which the merge and the layout are 250, and the pure rules 350.
 

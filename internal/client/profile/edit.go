@@ -8,6 +8,7 @@ package profile
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -142,6 +143,11 @@ func (s Sent) After(e Edit, fields posting.Fields) Sent {
 		}
 	}
 	return s
+}
+
+// Has reports whether an edit is the last that has gone out with some field.
+func (s Sent) Has(id uint64) bool {
+	return slices.ContainsFunc(s[:], func(field sentField) bool { return field.With == id })
 }
 
 // Left returns the part of an edit that no later edit of the device has carried or replaced.

@@ -147,6 +147,8 @@ func (p *Publisher) describeEdit(write *api.PendingWrite, t task, record *postin
 
 var (
 	errCarried = api.Errorf(api.ErrConflict, "too late to cancel: a later version of the profile has this one's changes")
+	errWentOut = api.Errorf(api.ErrConflict,
+		"the change is no longer pending, but it had gone out before it was held, so it may have shown")
 	errRemoved = api.Errorf(api.ErrConflict,
 		"the profile has been removed, and this change names no username; set one first, or cancel the change")
 	errOutranked = api.Errorf(api.ErrConflict,
@@ -191,13 +193,17 @@ func (j *job) cancelProfile(ctx context.Context) error {
 		return err
 	}
 	defer sent()
-	if d, _, err := j.Device(j.record.Author, nil); err != nil || d.IsCarried(j.first.edit()) {
+	d, _, err := j.Device(j.record.Author, nil)
+	if err != nil || d.IsCarried(j.first.edit()) {
 		return cmp.Or(err, errCarried)
 	}
 	forgetNote := func(w store.Writer, _ task) error {
 		return w.Delete(store.Meta, editKey(posting.Sum(j.key[len(j.record.ID):])))
 	}
-	return j.leaveOutbox(forgetNote)
+	if err = j.leaveOutbox(forgetNote); err == nil && d.Sent.Has(j.editID()) {
+		return errWentOut
+	}
+	return err
 }
 
 // olderEdit is how a task in a store of up to version 4 describes an edit.

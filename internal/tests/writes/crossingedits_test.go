@@ -191,7 +191,10 @@ func TestOfAnAppsTwoPendingEditsOfOneFieldTheLoserIsHeld(t *testing.T) {
 		if _, err := devices[0].Confirm(w.Ctx, held.ID); !errors.Is(err, api.ErrConflict) {
 			w.T.Errorf("confirming what the peer cannot sign anew: %v", err)
 		}
-		Must(devices[0].Cancel(w.Ctx, held.ID))
+		if _, err := devices[0].Cancel(w.Ctx, held.ID); !errors.Is(err, api.ErrConflict) {
+			w.T.Errorf("cancelling what had gone out: %v", err)
+		}
+		w.ExpectHeld(devices[0])
 		if bio := Must(devices[0].Profile(w.Ctx, key)).Results[0].Bio; bio != "nests" {
 			w.T.Errorf("the bio is %q", bio)
 		}

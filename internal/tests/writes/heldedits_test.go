@@ -160,7 +160,8 @@ func TestOfTwoChangesAtTheSameMomentBothLastOrOneIsHeld(t *testing.T) {
 				for _, device := range []*Peer{phone, laptop} {
 					for _, held := range Must(device.Pending(w.Ctx)) {
 						if _, err := device.Confirm(w.Ctx, held.ID); want == "" && errors.Is(err, api.ErrConflict) {
-							Must(device.Cancel(w.Ctx, held.ID)) // the bio has no profile to be in
+							_, _ = device.Cancel(w.Ctx, held.ID) // the bio has no profile to be in, and may have gone out
+							w.ExpectHeld(device)
 						} else if err != nil {
 							w.T.Fatal(err)
 						}
@@ -244,7 +245,9 @@ func TestAnEditThatIsCutOffOnItsWayMergesOrIsHeld(t *testing.T) {
 		if !slices.Equal(held.Sets, []string{"bio"}) {
 			w.T.Errorf("it sets %q", held.Sets)
 		}
-		Must(phone.Cancel(w.Ctx, held.ID))
+		if _, err := phone.Cancel(w.Ctx, held.ID); !errors.Is(err, api.ErrConflict) {
+			w.T.Errorf("the cancel ends with %v", err)
+		}
 		w.ExpectHeld(phone)
 		w.ExpectProfile(key, "heron/White/nests/")
 	})

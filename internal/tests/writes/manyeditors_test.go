@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -148,7 +149,7 @@ func (e *editing) answer(peer *Peer, held api.PendingWrite) {
 			return
 		}
 	}
-	if _, err := peer.Cancel(e.Ctx, held.ID); err != nil {
+	if _, err := peer.Cancel(e.Ctx, held.ID); err != nil && !strings.Contains(err.Error(), "had gone out") {
 		return // it has just ended, or a later one carries it
 	}
 	values := [3]string{held.Profile.Username, held.Profile.DisplayName, held.Profile.Bio}
