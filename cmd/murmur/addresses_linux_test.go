@@ -91,7 +91,7 @@ func TestAPublicNetworkStoresOnOnePeerOfEachSubnet(t *testing.T) {
 }
 
 func TestANetworkFoundedOnPublicIPv6IsPublic(t *testing.T) {
-	testPublicNetwork(t, "2a00:0:%d::%d", "/128", "[%s]:7707")
+	testPublicNetwork(t, "2a00:%d::%d", "/128", "[%s]:7707")
 }
 
 func testPublicNetwork(t *testing.T, host, mask, withPort string) {
