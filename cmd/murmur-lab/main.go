@@ -41,7 +41,7 @@ func execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		SilenceErrors: true,
 	}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(runCommand(), schedulesCommand(), scorecardCommand(), mergeCommand(), settingsCommand())
+	root.AddCommand(runCommand(), schedulesCommand(), tailCommand(), scorecardCommand(), mergeCommand(), settingsCommand())
 	root.SetArgs(args)
 	root.SetOut(stdout)
 	root.SetErr(stderr)

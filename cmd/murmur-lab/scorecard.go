@@ -14,7 +14,7 @@ import (
 )
 
 func scorecardCommand() *cobra.Command {
-	config := scorecard.Config{Cores: runtime.GOMAXPROCS(0)}
+	var config scorecard.Config
 	cmd := &cobra.Command{
 		Use:   "scorecard [CARD...]",
 		Short: "Measure this build in one table, or set saved cards side by side",
@@ -34,29 +34,39 @@ func scorecardCommand() *cobra.Command {
 			return scorecard.WriteTable(cmd.OutOrStdout(), cards...)
 		},
 	}
+	addTrialFlags(cmd, &config)
 	flags := cmd.Flags()
-	flags.StringVar(&config.Posts, "posts", "", "take texts from `FILE`: JSON lines with a text field, gzipped or not")
-	flags.StringVar(&config.Out, "out", "", "write the card and each run's reports to `DIR` (default: a temporary one)")
 	flags.StringVar(&config.Label, "label", "this build", "the `HEADING` of the card's column")
-	flags.Uint64Var(&config.Seed, "seed", 1, "the first seed of each trial")
 	flags.Float64Var(&config.Scale, "scale", 1, "shrink peers, lists and crowds by `FACTOR`, for a rehearsal")
-	flags.StringSliceVar(&config.Only, "only", nil, "run only these `TRIALS`: storm, ladder, pairs, crowd, tenfold")
+	flags.StringSliceVar(&config.Only, "only", nil, "run only these `TRIALS`: storm, ladder, crowd, tenfold, tail")
 	return cmd
 }
 
-func makeCard(cmd *cobra.Command, config scorecard.Config) (err error) {
+func addTrialFlags(cmd *cobra.Command, config *scorecard.Config) {
+	flags := cmd.Flags()
+	flags.StringVar(&config.Posts, "posts", "", "take texts from `FILE`: JSON lines with a text field, gzipped or not")
+	flags.StringVar(&config.Out, "out", "", "write each run's reports, and any card, to `DIR` (default: a temporary one)")
+	flags.Uint64Var(&config.Seed, "seed", 1, "the first seed of each trial")
+	flags.IntVar(&config.Seeds, "seeds", 0, "run each trial with `N` seeds (default: one, and three for the storm)")
+}
+
+func runTrials(cmd *cobra.Command, config *scorecard.Config) (_ *scorecard.Card, err error) {
 	if !slowclock.Available {
-		return errors.New("the scorecard slows the clock: use scripts/scorecard, or build with scripts/build-lab")
+		return nil, errors.New("this needs the lab's own runtime: build with scripts/build-lab")
 	}
 	if config.Lab, err = os.Executable(); err == nil && config.Out == "" {
 		config.Out, err = os.MkdirTemp("", "murmur-scorecard-")
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	config.Progress = cmd.ErrOrStderr()
-	fmt.Fprintln(config.Progress, "scorecard: about 12 minutes on 32 cores; results in", config.Out)
-	card, err := scorecard.Make(cmd.Context(), config)
+	config.Progress, config.Cores = cmd.ErrOrStderr(), runtime.GOMAXPROCS(0)
+	fmt.Fprintln(config.Progress, "Results in", config.Out)
+	return scorecard.Make(cmd.Context(), *config)
+}
+
+func makeCard(cmd *cobra.Command, config scorecard.Config) error {
+	card, err := runTrials(cmd, &config)
 	if err != nil {
 		return err
 	}

@@ -53,10 +53,14 @@ func (o *verdictOptions) report(stdout io.Writer, record *history.Record, result
 		return err
 	}
 	r := report.Of(record, result)
-	for name, write := range map[string]func(io.Writer) error{
+	files := map[string]func(io.Writer) error{
 		"report.txt": r.WriteText, "report.json": r.WriteJSON, "report.html": r.WriteHTML, "trace.txt": r.WriteTrace,
 		"explain.txt": r.WriteExplanation,
-	} {
+	}
+	if searches := r.SampledSearches(); len(searches) > 0 {
+		files[report.SampleFile] = func(w io.Writer) error { return report.WriteSampledSearches(w, searches) }
+	}
+	for name, write := range files {
 		file, err := os.Create(filepath.Join(o.out, name))
 		if err != nil {
 			return err

@@ -88,7 +88,7 @@ type result[T any] struct {
 // run returns when it has the answers it wants, when it has some and nobody is left to ask,
 // or when ctx ends.
 func (w *walk[T]) run(ctx context.Context) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, soughtKey{}, w.pos))
 	defer cancel()
 	defer context.AfterFunc(w.rt.ctx, cancel)()
 	w.results = make(chan result[T])

@@ -54,6 +54,8 @@ type Outcome struct {
 	// Class is empty for an answer that counts in no wait: a probe, an audit, a
 	// read of one profile, or one whose own peer was away.
 	Class     Class
+	Shape     Class // what its class would be if it were not deep
+	Weight    history.Weight
 	Peer      int
 	Due, Wait time.Duration // Wait runs from Due, whatever the answer held
 	Early     bool          // due in the first 10 s of an event

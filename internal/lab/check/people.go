@@ -58,7 +58,7 @@ func (l *lookupChecker) check(i int) Outcome {
 	if !byKey {
 		limit = cmp.Or(lookup.Limit, defaultLimit)
 		if timed(lookup.Op) {
-			out.Class = People
+			out.Class, out.Shape, out.Weight = People, People, lookup.Weight
 		}
 	}
 	if out.Failed {

@@ -92,7 +92,11 @@ func (s *searchChecker) check(i int) Outcome {
 	limit := cmp.Or(search.Limit, defaultLimit)
 	scope := s.scopeOf(i, q, limit)
 	if timed(search.Op) && search.Probe == "" {
-		out.Class = cmp.Or(Class(search.Occasion), sampleOf(q), s.classify(search.Due, q, scope))
+		out.Shape, out.Weight = s.classify(search.Due, q), search.Weight
+		if out.Class = out.Shape; scope.deep {
+			out.Class = Deep
+		}
+		out.Class = cmp.Or(Class(search.Occasion), sampleOf(q), out.Class)
 		out.Span, out.Rarest = scope.span, s.rarest(q, out.Class)
 	}
 	if out.Failed {
@@ -184,13 +188,11 @@ func sampleOf(q *query) Class {
 	return ""
 }
 
-func (s *searchChecker) classify(due time.Duration, q *query, scope scope) Class {
+func (s *searchChecker) classify(due time.Duration, q *query) Class {
 	hot := slices.ContainsFunc(s.Events, func(e history.Event) bool {
 		return due >= e.From && due < e.To && slices.Contains(q.Required, e.Tag)
 	})
 	switch several := len(q.Required) > 1; {
-	case scope.deep:
-		return Deep
 	case len(q.From) > 1 && len(q.Required)+len(q.Either) == 0:
 		return AuthorsAlone
 	case len(q.From) > 1:

@@ -8,10 +8,10 @@ import (
 	"github.com/murmur-search/murmur/internal/base/network"
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/lab/scenario"
 )
 
 const (
-	fullSize = 400_000
 	// fellows is how many places away, either way, a peer still shares ranges with another.
 	fellows = 8
 	// oneOperation is the gap within which calls belong to the same search or publish.
@@ -38,7 +38,7 @@ type coldRule struct {
 func newColdRule(self peerid.ID, rules network.Rules, peers int, natShare float64, behindNAT bool) *coldRule {
 	c := &coldRule{
 		self: self, rules: rules, place: rules.Position(peerid.Peer{ID: self}),
-		chance: float64(peers) / fullSize, met: map[peerid.ID]time.Time{},
+		chance: float64(peers) / scenario.FullSize, met: map[peerid.ID]time.Time{},
 	}
 	if !behindNAT {
 		c.reach = ring.Position(min(0.5, fellows/(float64(peers)*(1-natShare))) * math.MaxUint64)

@@ -40,6 +40,7 @@ type Peer struct {
 	fleet       *Fleet
 	device      device
 	clockOffset atomic.Int64
+	bills       bills
 
 	turn      chan struct{} // held while the peer is being started or stopped
 	kills     int

@@ -36,7 +36,8 @@ const (
 // Call is one that a peer made for a search. Its times count from the search's start.
 type Call struct {
 	Method   string
-	To       int // the lab's number for the peer, or -1 for an address that none has
+	Sought   uint64 // the position, if it is a lookup
+	To       int    // the lab's number for the peer, or -1 for an address that none has
 	From     time.Duration
 	Answered time.Duration // zero if no reply had come when the search ended
 	Sends    int           // zero if it was still running

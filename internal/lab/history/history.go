@@ -20,6 +20,8 @@ type Run struct {
 	Virtual  bool          `json:"virtual"`     // time was simulated, so computing took none
 	Paced    bool          `json:"paced"`       // the clocks were slowed
 	Cold     bool          `json:"cold"`
+	// Part names the sample of a full-size network's searches that the run has, if it has one.
+	Part string `json:"part,omitempty"`
 
 	// Rate and Period are the network's limit for each identity.
 	Rate   int           `json:"rate"`

@@ -124,9 +124,12 @@ type Past struct {
 	// The first Profiles of the authors have one, of that Version.
 	Authors, Profiles int
 	Version           uint64
-	// The Posts take the Texts in turn, through the year before Until.
+	// Initial, unless 0, is the letter that all their names begin with.
+	Initial byte
+	// The Posts take the Texts in turn, through the year before Until. If there is an Order, it has each one's.
 	Posts int
 	Texts []string
+	Order []int32
 	Until time.Time
 }
 
@@ -177,7 +180,17 @@ type Search struct {
 	Probe string
 	// Occasion is set if the search is not one of the ordinary traffic.
 	Occasion Occasion
-	Answer   Answer[Post]
+	// Suggest says that it waited for suggestions if it found nothing.
+	Suggest bool
+	Weight  Weight
+	Answer  Answer[Post]
+}
+
+// Weight says which searches of a full-size network a sampled one stands for. It is zero for any other.
+type Weight struct {
+	Stratum string
+	// Rate is how many a second.
+	Rate float64
 }
 
 // Occasion is why the lab made a search that has a target of its own.
@@ -197,5 +210,6 @@ type Lookup struct {
 	Query  string
 	Limit  int // zero for the default
 	Cursor string
+	Weight Weight
 	Answer Answer[Profile]
 }

@@ -2,10 +2,16 @@ package history
 
 import "slices"
 
+const lookup = "lookup"
+
 // Path sums up the calls of one search.
 type Path struct {
 	// Trips is the longest chain of answered calls of which each began after the answer to the last.
 	Trips, Lookups int
+	// Rounds is the longest chain of positions of which each was first looked up after an answer about the last.
+	Rounds int
+	// Bytes is what its peer and those that it called sent each other for it. Only sampled runs count them.
+	Bytes int64
 	// Relays says that some were asked, and Busy that a peer refused.
 	Relays, Busy bool
 }
@@ -14,7 +20,7 @@ type Path struct {
 func PathOf(calls []Call) (p Path) {
 	chains := make([]int, len(calls))
 	for i, c := range calls {
-		if c.Method == "lookup" {
+		if c.Method == lookup {
 			p.Lookups++
 		}
 		p.Relays, p.Busy = p.Relays || c.Method == "relay", p.Busy || c.Busy
@@ -27,6 +33,23 @@ func PathOf(calls []Call) (p Path) {
 			chains[i]++
 		}
 	}
-	p.Trips = slices.Max(append(chains, 0))
+	p.Trips, p.Rounds = slices.Max(append(chains, 0)), roundsOf(calls)
 	return p
+}
+
+func roundsOf(calls []Call) (most int) {
+	rounds := map[uint64]int{}
+	for i, c := range calls {
+		if c.Method != lookup || rounds[c.Sought] > 0 {
+			continue
+		}
+		round := 1
+		for _, before := range calls[:i] {
+			if before.Method == lookup && before.Answered > 0 && before.Answered <= c.From {
+				round = max(round, rounds[before.Sought]+1)
+			}
+		}
+		rounds[c.Sought], most = round, max(most, round)
+	}
+	return most
 }

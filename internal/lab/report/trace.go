@@ -23,9 +23,7 @@ type tracer struct {
 	trips   *table
 }
 
-// WriteTrace lists the slowest searches and publishes among those that were timed.
-// Answers that lack a due post count as infinitely slow, so they get a list of their own.
-func (r *Report) WriteTrace(w io.Writer) error {
+func (r *Report) newTracer() tracer {
 	t := tracer{r, map[int]history.Member{}, map[int][]history.Fault{}, &table{Head: []string{"Their calls", "method", "asked and answered, in ms from the start"}}}
 	for _, f := range r.record.Faults {
 		for _, peer := range f.Peers {
@@ -35,6 +33,13 @@ func (r *Report) WriteTrace(w io.Writer) error {
 	for _, m := range r.record.Members {
 		t.members[m.Peer] = m
 	}
+	return t
+}
+
+// WriteTrace lists the slowest searches and publishes among those that were timed.
+// Answers that lack a due post count as infinitely slow, so they get a list of their own.
+func (r *Report) WriteTrace(w io.Writer) error {
+	t := r.newTracer()
 	var whole, lacking []*check.Outcome
 	for i := range r.result.Answers {
 		switch out := &r.result.Answers[i]; {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/check"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/plan"
@@ -33,6 +34,10 @@ const (
 // every post is looked for.
 func (r *runner) audit() {
 	s := &r.Settings
+	if !s.Audit {
+		r.wait("awaiting the last answers", s.For+check.Deadline)
+		return
+	}
 	if len(r.Hosts) == 0 && r.needsOperators() {
 		r.retireTheLost()
 	}

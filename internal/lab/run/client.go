@@ -22,6 +22,7 @@ type client struct {
 	peer     *fleet.Peer
 	auditing bool
 	occasion history.Occasion
+	weight   history.Weight
 }
 
 // call times a request that was due at the given time.
@@ -61,29 +62,32 @@ func (c client) identity(ctx context.Context, session *fleet.Session, author int
 func (c client) search(due time.Duration, request api.Request, probe string) history.Search {
 	entry := history.Search{
 		Query: request.Query, Limit: request.Limit, Cursor: request.Cursor, Probe: probe, Occasion: c.occasion,
+		Suggest: request.Suggest, Weight: c.weight,
 	}
-	var calls []history.Call
-	entry.Op, calls = c.tracedCall(due, func(ctx context.Context, s *fleet.Session) error {
+	op, calls, bytes := c.tracedCall(due, func(ctx context.Context, s *fleet.Session) error {
 		answer, err := s.Client.Search(ctx, request)
 		entry.Answer = recordAnswer(answer, func(p api.Post) history.Post {
 			return history.Post{ID: p.ID, Author: p.Author, Time: p.Time, Text: p.Text, Signed: p.Signed, Signature: p.Signature}
 		})
 		return err
 	})
-	entry.Answer.Path = history.PathOf(calls)
+	entry.Op, entry.Answer.Path = op, history.PathOf(calls)
 	if probe == "" && c.worthTracing(entry.Op, entry.Answer.Partial, calls) {
 		entry.Answer.Calls = calls
 	}
 	c.count(entry.Answer.Partial)
-	c.rec.Add(entry)
+	c.recordBilled(bytes, func(bytes int64) history.Entry {
+		billed := entry
+		billed.Answer.Path.Bytes = bytes
+		return billed
+	})
 	return entry
 }
 
 // lookUp searches for people, or reads one profile if key is set.
 func (c client) lookUp(due time.Duration, request api.Request, key string) history.Lookup {
-	entry := history.Lookup{Key: key, Query: request.Query, Limit: request.Limit, Cursor: request.Cursor}
-	var calls []history.Call
-	entry.Op, calls = c.tracedCall(due, func(ctx context.Context, s *fleet.Session) (err error) {
+	entry := history.Lookup{Key: key, Query: request.Query, Limit: request.Limit, Cursor: request.Cursor, Weight: c.weight}
+	op, calls, bytes := c.tracedCall(due, func(ctx context.Context, s *fleet.Session) (err error) {
 		var answer api.Answer[api.Profile]
 		if key != "" {
 			answer, err = s.Client.Profile(ctx, key)
@@ -93,12 +97,16 @@ func (c client) lookUp(due time.Duration, request api.Request, key string) histo
 		entry.Answer = recordAnswer(answer, func(p api.Profile) history.Profile { return history.Profile(p) })
 		return err
 	})
-	entry.Answer.Path = history.PathOf(calls)
+	entry.Op, entry.Answer.Path = op, history.PathOf(calls)
 	if key == "" && c.worthTracing(entry.Op, entry.Answer.Partial, calls) {
 		entry.Answer.Calls = calls
 	}
 	c.count(entry.Answer.Partial)
-	c.rec.Add(entry)
+	c.recordBilled(bytes, func(bytes int64) history.Entry {
+		billed := entry
+		billed.Answer.Path.Bytes = bytes
+		return billed
+	})
 	return entry
 }
 

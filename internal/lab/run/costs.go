@@ -7,6 +7,7 @@ import (
 	"runtime/pprof"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/ring"
@@ -17,6 +18,9 @@ import (
 
 // keptTraces is how many of a machine's slowest searches are sure to keep their calls: more than the trace lists.
 const keptTraces = 100
+
+// A sampled search keeps its calls if it takes over tracedSamples. Its replies may come until lateReplies after its end.
+const tracedSamples, lateReplies = 300 * time.Millisecond, time.Second
 
 // openLedger starts to count what the traffic costs, and record puts that in the history.
 func (r *runner) openLedger() (record func()) {
@@ -70,23 +74,41 @@ func (s *slowWaits) admit(wait time.Duration) bool {
 }
 
 // worthTracing reports whether a search may be among those that the trace lists, or has met enough liars to be wrong.
-func (r *runner) worthTracing(op history.Op, partial bool, calls []history.Call) bool {
+func (c client) worthTracing(op history.Op, partial bool, calls []history.Call) bool {
 	liars := map[int]bool{}
-	for _, c := range calls {
-		if c.To >= 0 && r.plan.Peers[c.To].Hostile > 0 {
-			liars[c.To] = true
+	for _, call := range calls {
+		if call.To >= 0 && c.plan.Peers[call.To].Hostile > 0 {
+			liars[call.To] = true
 		}
 	}
 	timed := op.Own == history.Awake && !op.Audit && op.Due >= 0
-	return partial && (timed || op.Audit) || timed && r.slowest.admit(op.End-op.Due) || len(liars) >= ring.Quorum
+	slow := timed && (c.slowest.admit(op.End-op.Due) || c.weight.Rate > 0 && op.End-op.Due > tracedSamples)
+	return partial && (timed || op.Audit) || slow || len(liars) >= ring.Quorum
 }
 
 // tracedCall is call, with the calls that the peer made for the request.
-func (c client) tracedCall(due time.Duration, request func(context.Context, *fleet.Session) error) (op history.Op, calls []history.Call) {
+func (c client) tracedCall(
+	due time.Duration, request func(context.Context, *fleet.Session) error,
+) (op history.Op, calls []history.Call, bytes *atomic.Int64) {
+	if c.Settings.IsSample() {
+		bytes = &atomic.Int64{}
+	}
 	op = c.call(due, func(ctx context.Context, s *fleet.Session) error {
-		ctx, made := fleet.Traced(ctx)
+		ctx, made := fleet.Traced(ctx, bytes)
 		defer func() { calls = made() }()
 		return request(ctx, s)
 	})
-	return op, calls
+	return op, calls, bytes
+}
+
+// recordBilled records a search once its bytes are known, if they are counted.
+func (c client) recordBilled(bytes *atomic.Int64, entry func(bytes int64) history.Entry) {
+	if bytes == nil {
+		c.rec.Add(entry(0))
+		return
+	}
+	c.requests.Go(func() {
+		c.sleep(lateReplies)
+		c.rec.Add(entry(bytes.Load()))
+	})
 }

@@ -65,6 +65,9 @@ type Config struct {
 // timingMargin is how long before and after the traffic the clock is slowed as for the traffic.
 const timingMargin = 2 * time.Second
 
+// seedsAnHour spreads the starts of sampled runs over an hour.
+const seedsAnHour = 87
+
 var (
 	// ErrInterrupted means that the run was stopped early. Its history is sound as far as it goes.
 	ErrInterrupted = errors.New("the run was interrupted")
@@ -121,6 +124,10 @@ func Run(ctx context.Context, config Config) error {
 	var err error
 	if s := &r.Settings; len(r.Hosts) > 0 && len(s.Handovers)+s.HostileReplicas+s.HostileRelays > 0 {
 		return errors.New("handovers, hostile-replicas and hostile-relays need all peers on one machine")
+	}
+	if s := &r.Settings; s.IsSample() && s.Mode == scenario.Virtual {
+		// Virtual time always begins at the same moment, and a term's layout may change at fixed times.
+		time.Sleep(time.Duration(s.Seed%seedsAnHour) * time.Hour / seedsAnHour)
 	}
 	if r.plan, err = plan.New(r.Settings); err != nil {
 		return err
@@ -224,7 +231,7 @@ func (r *runner) perform() error {
 		r.recordHandovers()
 	}
 	for _, p := range r.fleet.Peers {
-		if p.Session() == nil && !p.Gone() && p.Behaviour == "" {
+		if r.Settings.Audit && p.Session() == nil && !p.Gone() && p.Behaviour == "" {
 			r.cancel(fmt.Errorf("%w: %w", ErrPeerFailed, notReady(p, "after the faults had healed")))
 		}
 	}
@@ -239,6 +246,9 @@ func (r *runner) header() history.Run {
 		DelaysDoubled: s.Links == scenario.DoubledLinks, Naps: s.Stalls+s.Sleepers > 0, BeyondPromise: r.plan.Beyond,
 		NeedsRanges: slices.Contains(s.Handovers, scenario.Ranges), NeedsLanes: slices.Contains(s.Handovers, scenario.Lanes),
 		Machine: r.Machine, Machines: len(r.Hosts),
+	}
+	if s.IsSample() {
+		run.Part = s.Part
 	}
 	run.Rate, run.Period, _ = network.ParseRate(s.Rate) // checked with the settings
 	return run

@@ -117,8 +117,10 @@ func (r *runner) sendImports() {
 
 func (c client) send(request workload.Request) {
 	page := api.Request{Query: request.Query}
+	c.weight = request.Weight
 	switch request.Kind {
 	case workload.Search:
+		page.Suggest = c.Settings.Suggestions && !request.Bare
 		if request.Pages > 0 {
 			c.readPages(request.Due, request.Query+datesOf(request), request.Pages)
 		} else if page.Cursor = c.search(request.Due, page, "").Answer.Next; request.PageOn && page.Cursor != "" {

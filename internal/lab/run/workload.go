@@ -19,6 +19,11 @@ func newWorkload(c *Config, rules network.Rules) (*workload.Workload, error) {
 		Ladder: s.Ladder, Pairs: s.Pairs,
 		Operators: workload.Operators{Either: s.Either, Among: s.Among, Alone: s.Alone, Followed: s.Followed},
 	}
+	if s.IsSample() {
+		config.Sampling = workload.Sampling{
+			Part: s.Part, Peers: s.FullPeers, Posts: s.FullPast, Repeating: s.Repeating, Longest: s.LongList, Crowd: s.Crowd,
+		}
+	}
 	if config.Epoch.IsZero() {
 		config.Epoch = time.Now()
 	}

@@ -2,6 +2,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -87,10 +88,11 @@ type Settings struct {
 	Either, Among, Alone float64
 	Followed             int
 	Import               int
-	Burst                bool
+	Burst, Suggestions   bool
 
 	Ladder int
 	Pairs  float64
+	Sampling
 
 	EventFrom               time.Duration
 	Blackout                float64
@@ -115,7 +117,7 @@ type Settings struct {
 
 	Settle                                time.Duration
 	AuditPosts, AuditSearches, AuditPages int
-	Drill                                 bool
+	Audit, Drill                          bool
 }
 
 // Defaults returns the settings that a scenario file starts from: a network in good shape.
@@ -127,7 +129,8 @@ func Defaults() Settings {
 		Warmup: 10 * time.Second, LongList: 1_000_000, Followed: 300,
 		BlackoutAt: 30 * time.Second, SlowestTrip: 1500 * time.Millisecond,
 		FaultGap: 20 * time.Second, LongestPause: time.Minute,
-		Settle: 2 * time.Minute, AuditPosts: 5000, AuditSearches: 200, AuditPages: 2,
+		Settle: 2 * time.Minute, AuditPosts: 5000, AuditSearches: 200, AuditPages: 2, Audit: true,
+		Suggestions: true, Sampling: Sampling{Part: NoPart, FullPeers: FullSize, FullPast: 150_000_000},
 	}
 }
 
@@ -176,6 +179,7 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(count{&s.LongList}, "long-list", "postings in each of those lists")
 	f.Var(count{&s.Import}, "import", "backdated posts published through the API during the traffic; 5% are deleted")
 	f.Var(count{&s.Words}, "words", "if not 0, the only traffic is searches of this many words")
+	f.Var(toggle{&s.Suggestions}, "suggestions", "an empty answer waits for suggestions, as it does in the API by default")
 	f.Var(toggle{&s.Burst}, "burst", "one author publishes three times the rate at once")
 
 	f.Var(share{&s.Either, 1}, "either", "share of ordinary searches that join words with OR")
@@ -199,12 +203,14 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(count{&s.Groups}, "groups",
 		"if not 0, the peers form so many groups: in the event three are cut off, two lose power and two are destroyed")
 
+	f.Var(toggle{&s.Audit}, "audit", "the network recovers after the traffic, and is audited")
 	f.Var(span{&s.Settle}, "settle", "the longest wait for the network to recover before the audit")
 	f.Var(count{&s.AuditPosts}, "audit-posts", "the most posts of the run that the audit looks for; 0 for all")
 	f.Var(count{&s.AuditSearches}, "audit-searches", "ordinary searches in the audit")
 	f.Var(count{&s.AuditPages}, "audit-pages", "pages read of each; 0 reads to the end")
 	f.Var(toggle{&s.Drill}, "drill", "repeat the audit after killing two replicas, and after restarting every peer")
 	s.defineFullSize(f)
+	s.Sampling.define(f)
 	s.defineBlackout(f)
 	s.definePhones(f)
 	return f
@@ -278,7 +284,7 @@ func (s *Settings) Check() error {
 	case s.Mode == Process && (s.Cold || s.Hostile > 0):
 		return errors.New("peer processes are unmodified, so they cannot be cold or hostile: set cold=off and hostile=0")
 	}
-	return s.checkBenchmarks()
+	return cmp.Or(s.checkBenchmarks(), s.checkSampling())
 }
 
 func (s *Settings) checkBenchmarks() error {

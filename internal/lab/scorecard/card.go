@@ -18,6 +18,8 @@ type Card struct {
 	// Conditions must be the same for two cards to be compared.
 	Conditions string `json:"conditions"`
 	Rows       []Row  `json:"rows"`
+	// Folders has the reports of each run, if the card has just been made.
+	Folders []string `json:"-"`
 }
 
 // Row is one line of a card.
@@ -90,7 +92,7 @@ func WriteTable(w io.Writer, cards ...*Card) error {
 	for _, name := range names {
 		line(name, func(c *Card) string { return c.cell(name) })
 	}
-	fmt.Fprintf(columns, "Lists, pairs: p50/p99 ms, not whole. With %s.\n",
+	fmt.Fprintf(columns, "Lists: p50/p99 ms, not whole. Tail: p50/p99 ms, flagged, kB. With %s.\n",
 		strings.Join(slices.Compact(conditions), " AGAINST "))
 	return columns.Flush()
 }

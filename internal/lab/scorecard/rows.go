@@ -9,7 +9,6 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/check"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/report"
-	"github.com/murmur-search/murmur/internal/lab/workload"
 )
 
 func rowsOf(runs []run) (rows []Row) {
@@ -26,10 +25,10 @@ func rowsOf(runs []run) (rows []Row) {
 		}
 	}
 	section(stormRows, storm)
-	section(fullSizeRows, ladder, pairs)
+	section(fullSizeRows, ladder)
 	section(trafficRows, crowd)
 	section(trafficRows, tenfold)
-	return append(rows, verdictRows(runs)...)
+	return slices.Concat(rows, tailRows(runs), verdictRows(runs))
 }
 
 // pool reports on the requests of several runs as one. Its figures for single peers mean nothing.
@@ -100,21 +99,26 @@ func (r *run) cpuOfAPeer() report.Number {
 	return 0
 }
 
-// fullSizeRows takes the ordinary searches from the ladder's run, and only the pairs from theirs.
 func fullSizeRows(runs []run) (rows []Row) {
-	for i, r := range runs {
-		if r.name == pairs {
-			runs[i].result = &check.Result{Answers: slices.DeleteFunc(slices.Clone(r.result.Answers), isOrdinary)}
-		}
-	}
 	for _, s := range pool(runs).FullSize {
 		rows = append(rows, Row{Name: s.Name, Value: fmt.Sprintf("%s %.1f%%", figures(0, s.P50, s.P99), 100*s.NotWhole)})
 	}
 	return rows
 }
 
-func isOrdinary(out check.Outcome) bool {
-	return !slices.ContainsFunc(workload.Samples, func(s workload.Sample) bool { return s.Name == string(out.Class) })
+func tailRows(runs []run) (rows []Row) {
+	var searches []report.SampledSearch
+	for _, r := range runs {
+		searches = append(searches, r.sampled...)
+	}
+	if len(searches) == 0 {
+		return nil
+	}
+	for _, r := range report.PoolTail(searches).Rows() {
+		value := fmt.Sprintf("%s %.1f%% %.0f", figures(0, r.P50, r.P99), 100*r.Flagged, r.Kilobytes)
+		rows = append(rows, Row{Name: "tail, " + r.Name, Value: value})
+	}
+	return rows
 }
 
 // verdictRows counts unsaved writes apart, since they have had only 30 s.

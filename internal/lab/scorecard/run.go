@@ -31,8 +31,12 @@ type Config struct {
 	// Posts is the corpus, or empty for made-up posts.
 	Posts string
 	// Out takes a folder for each run.
-	Out   string
-	Seed  uint64
+	Out  string
+	Seed uint64
+	// Seeds, unless 0, is how many each trial has.
+	Seeds int
+	// Set overrides the settings of every trial, as NAME=VALUE.
+	Set   []string
 	Cores int
 	// Scale shrinks peers, lists and crowds, for a rehearsal.
 	Scale float64
@@ -49,6 +53,7 @@ type run struct {
 	record  history.Record
 	result  *check.Result
 	report  *report.Report
+	sampled []report.SampledSearch
 }
 
 // Make does the runs, as many at once as have their cores.
@@ -83,17 +88,23 @@ func Make(ctx context.Context, c Config) (*Card, error) {
 	if ctx.Err() != nil {
 		return nil, errors.New("the scorecard was interrupted")
 	}
-	return &Card{Label: c.Label, Conditions: c.conditions(), Rows: rowsOf(runs)}, nil
+	card := &Card{Label: c.Label, Conditions: c.conditions(), Rows: rowsOf(runs)}
+	for _, j := range jobs {
+		card.Folders = append(card.Folders, filepath.Join(c.Out, j.String()))
+	}
+	return card, nil
 }
 
 func (c *Config) check() (err error) {
-	var names []string
+	names := []string{Tail}
 	for _, t := range trials {
 		names = append(names, t.name)
 	}
 	switch {
 	case !(c.Scale > 0 && c.Scale <= 1):
 		return errors.New("the scale must be above 0 and at most 1")
+	case c.Seeds < 0:
+		return errors.New("the number of seeds cannot be negative")
 	case slices.ContainsFunc(c.Only, func(name string) bool { return !slices.Contains(names, name) }):
 		return fmt.Errorf("the trials are %s", strings.Join(names, ", "))
 	case c.Posts != "":
@@ -137,6 +148,7 @@ func (c *Config) perform(ctx context.Context, r *run) (cpu time.Duration, err er
 	}
 	r.record, r.result = record.WithoutRequests(), check.Run(record)
 	r.report = report.Of(&r.record, r.result)
+	r.sampled = r.report.SampledSearches()
 	return lab.ProcessState.UserTime() + lab.ProcessState.SystemTime(), nil
 }
 

@@ -22,7 +22,20 @@ type Author struct {
 type Profile struct{ Username, DisplayName, Bio string }
 
 // Authors is the number of authors with a past. Those of bursts come after them.
-func (w *Workload) Authors() int { return w.cfg.Peers * AuthorsPerPeer }
+func (w *Workload) Authors() int {
+	if w.initial != 0 {
+		return w.cfg.Sampling.Peers * AuthorsPerPeer / initials
+	}
+	return w.cfg.Peers * AuthorsPerPeer
+}
+
+// name spells one. With one initial, 16 names become one, which is so borne by as many of a 16th of the authors.
+func (s source) name(n int) string {
+	if s.initial != 0 {
+		return string(s.initial) + word(n)[1:]
+	}
+	return word(n)
+}
 
 // Author makes the i-th author.
 func (s source) Author(i int) Author {
@@ -51,9 +64,9 @@ func (s source) profile(r *rand.Rand, author, names int) Profile {
 // username makes names that often share a start, and now and then are the same.
 func (s source) username(author, name int) string {
 	r := s.random(forNames, author*namesPerAuthor+name)
-	username := word(100 + skewed(r, 20_000, 20))
+	username := s.name(100 + skewed(r, 20_000, 20))
 	if r.IntN(4) > 0 {
-		username += pick(r, []string{"", "_"}) + word(r.IntN(5000))
+		username += pick(r, []string{"", "_"}) + s.name(r.IntN(5000))
 	}
 	if r.IntN(3) == 0 {
 		username += strconv.Itoa(r.IntN(100))
@@ -67,7 +80,9 @@ func (s source) username(author, name int) string {
 // displayName is mostly a given name and a family name, of which there are more.
 func (s source) displayName(author, name int) string {
 	r := s.random(forNames, -1-(author*namesPerAuthor+name))
-	words := []string{word(100 + skewed(r, 5000, 20)), word(100 + skewed(r, 100_000, 100)), word(100 + skewed(r, 100_000, 100))}
+	words := []string{
+		s.name(100 + skewed(r, 5000, 20)), s.name(100 + skewed(r, 100_000, 100)), s.name(100 + skewed(r, 100_000, 100)),
+	}
 	words = words[:pick(r, []int{1, 2, 2, 2, 2, 3})]
 	for i, w := range words {
 		words[i] = strings.ToUpper(w[:1]) + w[1:]

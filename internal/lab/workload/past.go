@@ -26,6 +26,7 @@ type Past struct {
 	source
 	stride, inverse int
 	keys            []authorKey
+	byText          [][]int32 // the posts that have each, if there is an Order
 }
 
 // authorKey is made when it is first needed.
@@ -43,7 +44,14 @@ type PastPost struct {
 
 // NewPast makes nothing yet.
 func NewPast(described history.Past) *Past {
-	p := &Past{Past: described, source: source(described.Seed), keys: make([]authorKey, described.Authors)}
+	p := &Past{Past: described, source: source{described.Seed, described.Initial}}
+	p.keys = make([]authorKey, described.Authors)
+	if described.Order != nil {
+		p.byText = make([][]int32, len(p.Texts))
+		for n, text := range p.Order {
+			p.byText[text] = append(p.byText[text], int32(n))
+		}
+	}
 	// The golden ratio spreads each author's posts evenly over the year.
 	for p.stride = int(float64(p.Posts) / math.Phi); p.Posts > 1; p.stride++ {
 		if inverse := new(big.Int).ModInverse(big.NewInt(int64(p.stride)), big.NewInt(int64(p.Posts))); inverse != nil {
@@ -62,7 +70,12 @@ func (p *Past) Post(n int) PastPost {
 }
 
 // Text is the n-th post's.
-func (p *Past) Text(n int) string { return p.Texts[n%len(p.Texts)] }
+func (p *Past) Text(n int) string {
+	if p.Order != nil {
+		return p.Texts[p.Order[n]]
+	}
+	return p.Texts[n%len(p.Texts)]
+}
 
 // Time is the n-th post's. Each has a span of the year to itself, so no two have the same.
 func (p *Past) Time(n int) time.Time {
@@ -99,6 +112,14 @@ func (p *Past) By(author int) []int32 {
 func (p *Past) With(texts []int32) (length int, at func(i int) int32) {
 	if len(texts) == 0 {
 		return 0, nil
+	}
+	if p.Order != nil {
+		var posts []int32
+		for _, text := range texts {
+			posts = append(posts, p.byText[text]...)
+		}
+		slices.Sort(posts)
+		return len(posts), func(i int) int32 { return posts[i] }
 	}
 	inLastRound, _ := slices.BinarySearch(texts, int32(p.Posts%len(p.Texts)))
 	return p.Posts/len(p.Texts)*len(texts) + inLastRound, func(i int) int32 {

@@ -18,6 +18,7 @@ const maxLearned = 200_000
 type vocabulary struct {
 	words   []string
 	ranked  []int32   // words, commonest first
+	ranks   []int32   // by word, its place in ranked
 	zipf    []float64 // running sum of 1/rank
 	holders [][]int32 // by word, the texts that hold it
 	texts   [][]int32 // by text, its words
@@ -45,7 +46,9 @@ func learn(count int, text func(int) string) (*vocabulary, error) {
 		return cmp.Or(cmp.Compare(len(v.holders[b]), len(v.holders[a])), cmp.Compare(a, b))
 	})
 	sum := 0.0
-	for rank := range v.ranked {
+	v.ranks = make([]int32, len(v.words))
+	for rank, word := range v.ranked {
+		v.ranks[word] = int32(rank)
 		sum += 1 / float64(rank+1)
 		v.zipf = append(v.zipf, sum)
 	}
@@ -57,9 +60,21 @@ func (v *vocabulary) draw(r *rand.Rand) int32 {
 	return v.ranked[rank]
 }
 
-// query draws an ordinary search: its first word by rank, and the others from a
-// post that holds the first, or one time in ten by rank too.
 func (v *vocabulary) query(r *rand.Rand, fixedLength int) string {
+	return v.spell(v.queryWords(r, fixedLength))
+}
+
+func (v *vocabulary) spell(words []int32) string {
+	spelled := make([]string, len(words))
+	for i, word := range words {
+		spelled[i] = v.words[word]
+	}
+	return strings.Join(spelled, " ")
+}
+
+// queryWords draws an ordinary search: its first word by rank, and the others from a
+// post that holds the first, or one time in ten by rank too.
+func (v *vocabulary) queryWords(r *rand.Rand, fixedLength int) []int32 {
 	length := 4
 	switch share := r.IntN(100); {
 	case fixedLength > 0:
@@ -72,7 +87,7 @@ func (v *vocabulary) query(r *rand.Rand, fixedLength int) string {
 		length = 3
 	}
 	first := v.draw(r)
-	words := []string{v.words[first]}
+	words := []int32{first}
 	companions := v.texts[pick(r, v.holders[first])]
 	alone := r.IntN(10) == 0
 	// A short post runs out of new words, and a tiny vocabulary may too.
@@ -82,23 +97,27 @@ func (v *vocabulary) query(r *rand.Rand, fixedLength int) string {
 		if alone || try >= patience {
 			next = v.draw(r)
 		}
-		if !slices.Contains(words, v.words[next]) {
-			words = append(words, v.words[next])
+		if !slices.Contains(words, next) {
+			words = append(words, next)
 		}
 	}
-	return strings.Join(words, " ")
+	return words
 }
 
-// hotQuery adds a second word a quarter of the time. Hot posts are ordinary
-// texts with the tag added, so it comes from one of those.
+// hotQuery adds a second word a quarter of the time.
 func (v *vocabulary) hotQuery(r *rand.Rand, tag string) string {
 	if r.IntN(4) > 0 {
 		return tag
 	}
+	return tag + " " + v.words[v.besideTag(r)]
+}
+
+// besideTag draws that word. Hot posts are ordinary texts with the tag added, so it comes from one of those.
+func (v *vocabulary) besideTag(r *rand.Rand) int32 {
 	if words := pick(r, v.texts); len(words) > 0 {
-		return tag + " " + v.words[pick(r, words)]
+		return pick(r, words)
 	}
-	return tag + " " + v.words[v.draw(r)]
+	return v.draw(r)
 }
 
 func (w *Workload) longListQuery(r *rand.Rand) string {

@@ -57,6 +57,8 @@ type Config struct {
 	Pairs  float64
 	// Comb is backdated posts, deletes of past posts and searches by date, a second, on the busy terms.
 	Comb int
+
+	Sampling Sampling
 }
 
 // LongList gives a word as many past posts as it would have at full size. They
@@ -82,6 +84,7 @@ type Workload struct {
 	ordinary   int     // past posts, not counting those of long lists
 	longTexts  []int32 // those of the past's texts that belong to long lists
 	vocabulary *vocabulary
+	flows      []flow // all the traffic of a sample
 }
 
 // New checks cfg and learns the words of its posts.
@@ -89,7 +92,10 @@ func New(cfg Config) (*Workload, error) {
 	if cfg.Peers < 1 || !(cfg.Load >= 0) || cfg.Duration < 0 || cfg.PostsPerPeer < 0 {
 		return nil, errors.New("a workload needs a peer, and no negative load, duration, rate or count of posts")
 	}
-	w := &Workload{source: source(cfg.Seed), cfg: cfg, ordinary: cfg.Peers * cfg.PostsPerPeer}
+	w := &Workload{source: source{seed: cfg.Seed}, cfg: cfg, ordinary: cfg.Peers * cfg.PostsPerPeer}
+	if cfg.Sampling.Part == scenario.People {
+		w.initial = consonants[cfg.Seed%uint64(initials)]
+	}
 	posts := w.ordinary + 2*cfg.Ladder
 	for _, list := range cfg.LongLists {
 		if !isOneWord(list.Word) || list.Posts < 0 {
@@ -107,12 +113,18 @@ func New(cfg Config) (*Workload, error) {
 	w.cfg.Bursts = slices.SortedStableFunc(slices.Values(cfg.Bursts), func(a, b Burst) int { return cmp.Compare(a.At, b.At) })
 
 	texts := max(1, w.ordinary+cfg.Imports+int(w.postRate()*cfg.Duration.Seconds()))
+	if cfg.Sampling.Part != "" {
+		texts = maxLearned
+	}
 	if cfg.Corpus != nil {
 		texts = min(texts, len(cfg.Corpus.texts))
 	}
 	var err error
-	w.vocabulary, err = learn(texts, w.text)
-	return w, err
+	if w.vocabulary, err = learn(texts, w.text); err != nil {
+		return nil, err
+	}
+	w.addToPast(w.sample())
+	return w, nil
 }
 
 func (w *Workload) searchRate() float64 { return SearchesPerSecond * w.cfg.Load * float64(w.cfg.Peers) }
@@ -130,15 +142,20 @@ const (
 	forTraffic
 	forAudit
 	forImports
+	forSampling
 )
 
 // source is a seed, and makes what follows from that alone.
-type source uint64
+type source struct {
+	seed uint64
+	// initial, unless 0, is the letter that all names begin with.
+	initial byte
+}
 
 // random gives the stream for the index-th thing of a purpose, so that any of
 // them can be made without making those before it.
 func (s source) random(p purpose, index int) *rand.Rand {
-	return rand.New(rand.NewPCG(mix(uint64(s)^mix(uint64(p))), mix(uint64(index))))
+	return rand.New(rand.NewPCG(mix(s.seed^mix(uint64(p))), mix(uint64(index))))
 }
 
 // mix is the finaliser of SplitMix64. Near seeds would give PCG related streams.
