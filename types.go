@@ -12,6 +12,8 @@ type (
 	Identity = api.Identity
 	// Draft is a post to be published.
 	Draft = api.Draft
+	// Labelling is the labels that follow from a draft.
+	Labelling = api.Labelling
 	// Version is the text and time of a post that has no payload.
 	Version = api.Version
 	// ProfileDraft replaces an identity's profile.
@@ -52,6 +54,8 @@ type (
 	ShardAnswer = api.ShardAnswer
 	// ShardState says what became of a term's shard in a search.
 	ShardState = api.ShardState
+	// GapKind says why a shard may lack posts up to a date.
+	GapKind = api.GapKind
 	// Post is a verified search result.
 	Post = api.Post
 	// Event is one item of a live search.
@@ -60,6 +64,8 @@ type (
 	EventKind = api.EventKind
 	// Profile is a verified result of a people search.
 	Profile = api.Profile
+	// SignedVersion is one of the versions that a merged Profile has its fields from.
+	SignedVersion = api.SignedVersion
 	// Trend is a hashtag that is busy now.
 	Trend = api.Trend
 	// Mutes are the keys that an identity has muted itself, and the lists that it follows.
@@ -121,6 +127,13 @@ const (
 	Skipped   = api.Skipped
 )
 
+// The kinds of gap in a shard of an Answer.
+const (
+	GapUnreachable = api.GapUnreachable
+	GapLost        = api.GapLost
+	GapAccepted    = api.GapAccepted
+)
+
 // The kinds of Event.
 const (
 	EventPost    = api.EventPost
@@ -179,5 +192,8 @@ const (
 	ByPurge   = api.ByPurge
 	ByFlag    = api.ByFlag
 	ByProfile = api.ByProfile
-	ByPosts   = api.ByPosts
+	ByClock   = api.ByClock
+	ByLoss    = api.ByLoss
+	ByVersion = api.ByVersion
+	ByOffline = api.ByOffline
 )

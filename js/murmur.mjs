@@ -20,14 +20,18 @@ import { fold } from "./words.mjs";
 /** @typedef {{signed: string, signature: string}} Signed in base64, as is every payload */
 /** @typedef {Signed & {id: string, author: string, time: string, text: string, labels: string[], payload: string}} Post */
 /** @typedef {{username: string, display_name?: string, bio?: string, payload?: string}} ProfileDraft */
-/** @typedef {Signed & Required<ProfileDraft> & {key: string, version: number}} Profile */
+/**
+ * counters has one for each field, and version is the highest. merged are the other versions that fields are from.
+ * @typedef {Signed & Required<ProfileDraft> & {key: string, version: number, counters: number[], merged: Signed[]}} Profile
+ */
 /** @typedef {{state: "saved" | "pending" | "deleted", id: string, held?: string}} Receipt */
 /** @typedef {{since?: string, until?: string, only_late?: boolean}} Span */
 /** @typedef {{limit?: number, cursor?: string}} Page */
 /** @typedef {Pick<Storage, "getItem" | "setItem">} Memory */
 /**
+ * Posts dated up to `gap_until` may be lacking. `lost` says that nothing else makes it partial, so that asking again will not help.
  * @template T
- * @typedef {{results: T[], partial: boolean, next: string | null, rejected: number}} Answer
+ * @typedef {{results: T[], partial: boolean, next: string | null, rejected: number, gap_until?: string, lost?: true}} Answer
  */
 
 /**
@@ -164,19 +168,22 @@ function forThisRun() {
  * @param {string} [options.network] the id that `murmur status` shows. The default is the gateway's word.
  * @param {CryptoKeyPair} [options.keys] an Ed25519 key pair, with which to write
  * @param {Memory} [options.memory] keeps the newest version of each profile seen. The default is localStorage, if any.
+ * @param {string} [options.second] another operator's gateway. Writes go through both, and are saved once both say so.
  */
-export async function connect(url, { network, keys, memory = globalThis.localStorage ?? forThisRun() } = {}) {
+export async function connect(url, { network, keys, second, memory = globalThis.localStorage ?? forThisRun() } = {}) {
   const base = url.replace(/\/+$/, "");
   const status = await requestJSON(`${base}/v1/status`);
   if (network && network !== status.network) throw invalid("the gateway is of another network");
   const key = keys && hexOf(new Uint8Array(await crypto.subtle.exportKey("raw", keys.publicKey)));
-  return new Gateway(base, status.network, memory, key, keys?.privateKey);
+  const other = second ? await connect(second, { network: status.network, keys, memory }) : undefined;
+  return new Gateway(base, status.network, memory, key, keys?.privateKey, other);
 }
 
 export class Gateway {
   #base;
   #memory;
   #secret;
+  #second;
   /** @type {Map<string, {keys: string[], areAll: boolean, askedAt: number}>} */
   #bearers = new Map();
 
@@ -187,8 +194,10 @@ export class Gateway {
    * @param {Memory} memory
    * @param {string} [key]
    * @param {CryptoKey} [secret]
+   * @param {Gateway} [second]
    */
-  constructor(base, network, memory, key, secret) {
+  constructor(base, network, memory, key, secret, second) {
+    this.#second = second;
     this.#base = base;
     this.#memory = memory;
     this.#secret = secret;
@@ -280,7 +289,7 @@ export class Gateway {
     const payload = canonical(spelled);
     const time = given ? new Date(given) : undefined;
     if (time && isNaN(Number(time))) throw invalid("the time is no date");
-    const { outcome, signed, record } = await this.#write(
+    const { outcome, record } = await this.#write(
       { post: { text, labels, payload, time } },
       kinds.post,
       (record) => {
@@ -291,7 +300,7 @@ export class Gateway {
         );
       },
     );
-    return { state: outcome.state, id: await postID(signed, record) };
+    return { state: outcome.state, id: await postID(record) };
   };
 
   /**
@@ -300,7 +309,9 @@ export class Gateway {
    */
   receipt = async (id) => {
     const { state, held } = await this.#get(`/v1/posts/${encodeURIComponent(id)}`);
-    return { state, id, ...(held && { held }) };
+    const other = await this.#second?.receipt(id);
+    const cause = held ?? other?.held;
+    return { state: agreed(state, other?.state), id, ...(cause && { held: cause }) };
   };
 
   /**
@@ -326,16 +337,17 @@ export class Gateway {
     const typed = username.replace(/^[\s\x85]+|[\s\x85]+$/g, "");
     const wanted = { username: typed.replace(/^@/, ""), display_name, bio, payload: canonical(payload) };
     const write = { profile: draft ? { ...wanted, username: typed } : { remove: true } };
-    const seen = this.#seen(String(this.key));
+    const seen = Math.max(...this.#seen(String(this.key)));
     const { outcome, record } = await this.#write(write, kinds.profile, (record) => {
-      const { version, ...fields } = readProfile(record);
+      const { version, counters, ...fields } = readProfile(record);
       // No later version could follow one that is far too high, and one that is too low changes nothing.
-      const highest = Math.max(Date.now() + clockSlackMs, this.#seen(record.author) + 1);
+      const highest = Math.max(Date.now() + clockSlackMs, Math.max(...this.#seen(record.author)) + 1);
       const isTimely = version > Math.max(Date.now() - clockSlackMs, seen) && version <= highest;
-      return JSON.stringify({ ...fields, payload: record.payload }) === JSON.stringify(wanted) && isTimely;
+      const setsAll = counters.every((counter) => counter === version);
+      return JSON.stringify(fields) === JSON.stringify(wanted) && isTimely && setsAll;
     });
-    const { version } = readProfile(record);
-    if (outcome.state === "saved") this.#isNewest({ key: record.author, version });
+    const { version, counters } = readProfile(record);
+    if (outcome.state === "saved") this.#isNewest({ key: record.author, counters });
     return { state: outcome.state, version };
   };
 
@@ -374,21 +386,48 @@ export class Gateway {
    * @param {(record: Record) => boolean} isAsAsked
    */
   async #write(write, kind, isAsAsked) {
-    const secret = this.#secret;
-    if (!secret) throw invalid("writing needs the option keys");
-    const prepared = await this.#send("/v1/writes/prepare", { key: this.key, ...write });
-    const [signed, permit, ...others] = /** @type {string[]} */ (prepared.messages).map(bytesOf);
+    if (!this.#secret) throw invalid("writing needs the option keys");
+    const prepared = await this.#prepare(write);
+    const signed = bytesOf(prepared.messages[0]);
     const record = this.#read(signed, kind);
-    if (record.author !== this.key || !isAsAsked(record) || others.length > 0) {
+    if (record.author !== this.key || !isAsAsked(record)) {
       throw forged("asked for a signature of something else, or this device's clock is over an hour off");
     }
-    if (permit && !this.#isPermit(permit)) {
+    const outcome = await this.#submit(prepared);
+    const second = this.#second;
+    if (!second) return { outcome, signed, record };
+    // The same record goes to the second under its own permit, so that one honest gateway is enough to save it.
+    const { state } = await withinTheRate(async () => {
+      const [, ...permit] = (await second.#prepare(write)).messages;
+      return second.#submit({ ...prepared, messages: [prepared.messages[0], ...permit] });
+    }).catch(({ message }) => {
+      const said = `the first gateway says ${outcome.state}, and the second has failed: ${message}`;
+      throw new MurmurError({ code: "unconfirmed", message: said });
+    });
+    return { outcome: { ...outcome, state: agreed(outcome.state, state) }, signed, record };
+  }
+
+  /**
+   * Returns a record, still to be checked, and after it this week's permit if the gateway lacks that.
+   * @param {object} write
+   * @returns {Promise<{messages: string[]}>}
+   */
+  async #prepare(write) {
+    const prepared = await this.#send("/v1/writes/prepare", { key: this.key, ...write });
+    const [, permit, ...others] = prepared.messages;
+    if (others.length > 0 || (permit !== undefined && !this.#isPermit(bytesOf(permit)))) {
       throw forged("asked for something other than this week's permit, and probably needs an upgrade");
     }
-    /** @type {(message: Uint8Array<ArrayBuffer>) => Promise<string>} */
-    const sign = async (message) => base64Of(new Uint8Array(await crypto.subtle.sign("Ed25519", secret, message)));
-    const signatures = await Promise.all((permit ? [signed, permit] : [signed]).map(sign));
-    return { outcome: await this.#send("/v1/writes", { ...prepared, signatures }), signed, record };
+    return prepared;
+  }
+
+  /** @param {{messages: string[]}} prepared */
+  async #submit(prepared) {
+    const secret = /** @type {CryptoKey} */ (this.#secret);
+    /** @type {(message: string) => Promise<string>} */
+    const sign = async (message) =>
+      base64Of(new Uint8Array(await crypto.subtle.sign("Ed25519", secret, bytesOf(message))));
+    return this.#send("/v1/writes", { ...prepared, signatures: await Promise.all(prepared.messages.map(sign)) });
   }
 
   /**
@@ -426,7 +465,7 @@ export class Gateway {
       const bytes = bytesOf(signed);
       const record = this.#read(bytes, kind);
       const kept = { payload: record.payload, signed, signature };
-      if (await isSignedByItsAuthor(bytes, bytesOf(signature))) return [{ bytes, record, kept }];
+      if (await isSignedByItsAuthor(bytes, bytesOf(signature))) return [{ record, kept }];
       if (isDisputed(bytesOf(signature))) return [];
       throw forged("gave a result that its author has not signed");
     });
@@ -439,8 +478,8 @@ export class Gateway {
    */
   async #posts(results) {
     return Promise.all(
-      (await this.#verified(results, kinds.post)).map(async ({ bytes, record, kept }) => ({
-        id: await postID(bytes, record),
+      (await this.#verified(results, kinds.post)).map(async ({ record, kept }) => ({
+        id: await postID(record),
         author: record.author,
         ...readPost(record),
         labels: record.labels,
@@ -450,12 +489,21 @@ export class Gateway {
   }
 
   /**
-   * @param {Signed[]} results
+   * @param {(Signed & {merged?: Signed[]})[]} results
    * @returns {Promise<Profile[]>}
    */
   async #profiles(results) {
-    const verified = await this.#verified(results, kinds.profile);
-    return verified.map(({ record, kept }) => ({ key: record.author, ...readProfile(record), ...kept }));
+    const checks = results.map(async (result) => {
+      const all = [result, ...(result.merged ?? [])];
+      const verified = await this.#verified(all, kinds.profile);
+      if (verified.length < all.length) return [];
+      const records = verified.map(({ record }) => record);
+      const key = records[0].author;
+      if (records.some(({ author }) => author !== key)) throw forged("merged the profiles of two keys");
+      const [{ signed, signature }, ...merged] = verified.map(({ kept }) => kept);
+      return [{ key, ...readProfile(...records), signed, signature, merged }];
+    });
+    return (await Promise.all(checks)).flat();
   }
 
   /**
@@ -492,41 +540,54 @@ export class Gateway {
       const exact = profiles.filter(({ username }) => fold(username) === name);
       const current = exact.filter((profile) => this.#isNewest(profile));
       keys.push(...current.map(({ key }) => key));
-      const isWhole = !answer.partial && current.length === exact.length;
+      const isWhole = (!answer.partial || answer.lost) && current.length === exact.length;
       cursor = answer.next;
       if (!isWhole || !cursor || exact.length < profiles.length) return { keys, areAll: isWhole };
     }
     return { keys, areAll: false };
   }
 
-  /** @param {string} key */
+  /**
+   * Returns the highest counter that each field of a profile has been seen with. One number stands for all four.
+   * @param {string} key
+   */
   #seen(key) {
-    return Number(this.#memory.getItem(`murmur ${this.network} ${key}`));
+    const counters = (this.#memory.getItem(`murmur ${this.network} ${key}`) ?? "0").split(",").map(Number);
+    return counters.length === 1 ? Array(4).fill(counters[0]) : counters;
   }
 
   /**
-   * Notes a version, unless a later one has been seen.
-   * @param {{key: string, version: number}} profile
+   * Notes a version, unless a later value of one of its fields has been seen.
+   * @param {{key: string, counters: number[]}} profile
    */
-  #isNewest({ key, version }) {
+  #isNewest({ key, counters }) {
     const seen = this.#seen(key);
-    if (version > seen) this.#memory.setItem(`murmur ${this.network} ${key}`, String(version));
-    return version >= seen;
+    if (counters.some((counter, i) => counter < seen[i])) return false;
+    if (counters.join() !== seen.join()) this.#memory.setItem(`murmur ${this.network} ${key}`, counters.join());
+    return true;
   }
 }
 
 /**
+ * A write is pending until both gateways, if there are two, say the same of it.
+ * @type {(first: Receipt["state"], second?: Receipt["state"]) => Receipt["state"]}
+ */
+const agreed = (first, second = first) => (first === second ? first : "pending");
+
+/**
  * Leaves out what was not asked for. An answer that had any such result is not to be taken as whole.
  * @template T
- * @param {{results: unknown[], partial: boolean, next: string | null}} answer
+ * @param {{results: unknown[], partial: boolean, next: string | null, lost?: boolean, shards?: {gap_until?: string}[]}} answer
  * @param {T[]} verified
  * @param {(result: T) => boolean} belongs
  * @returns {Answer<T>}
  */
-function sifted({ results: given, partial, next }, verified, belongs) {
+function sifted({ results: given, partial, next, lost, shards = [] }, verified, belongs) {
   const results = verified.filter(belongs);
   const rejected = given.length - results.length;
-  return { results, partial: partial || rejected > 0, next, rejected };
+  const gap_until = shards.flatMap((shard) => shard.gap_until ?? []).sort().at(-1);
+  const gap = gap_until && rejected === 0 ? { gap_until, ...(lost && { lost }) } : {};
+  return { results, partial: partial || rejected > 0, next, rejected, ...gap };
 }
 
 /**

@@ -1,8 +1,10 @@
-// Runs against the gateway in $MURMUR_GATEWAY, which cmd/murmur's tests start.
+// Runs against the gateways in $MURMUR_GATEWAY and $MURMUR_SECOND_GATEWAY, which cmd/murmur's tests start.
 // A lying one is that with its replies changed.
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { afterEach, test } from "node:test";
 import { connect, newKeys } from "./murmur.mjs";
+import { postID, readPost, readRecord } from "./records.mjs";
 
 const url = String(process.env.MURMUR_GATEWAY);
 const realFetch = fetch;
@@ -187,6 +189,32 @@ test("a profile never goes back", async () => {
   assert.deepEqual((await bob.profile(String(ann.key))).results, []);
 });
 
+test("crossing edits of a profile are merged from their signed bytes, and no field goes back", async () => {
+  const keys = await newKeys();
+  const cy = await connect(url, { keys });
+  await cy.setProfile({ username: "cy", bio: "old" });
+  /** @type {(profile: object) => Promise<{signed: string, signature: string}>} */
+  const signedEdit = async (profile) => {
+    const request = { method: "POST", body: JSON.stringify({ key: cy.key, profile }) };
+    const [signed] = (await (await realFetch(`${url}/v1/writes/prepare`, request)).json()).messages;
+    const signature = await crypto.subtle.sign("Ed25519", keys.privateKey, Buffer.from(signed, "base64"));
+    return { signed, signature: Buffer.from(signature).toString("base64") };
+  };
+  const [bio, rename] = [await signedEdit({ bio: "new" }), await signedEdit({ username: "cyan" })];
+  const [others] = (await bob.people("dee")).results;
+  /** @type {(result: object) => ReturnType<typeof bob.profile>} */
+  const shown = (result) => {
+    lying(async () => Response.json({ results: [{ ...result, bio: "a lie" }], partial: false, next: null }));
+    return bob.profile(String(cy.key));
+  };
+
+  const [merged] = (await shown({ ...rename, merged: [bio] })).results;
+  assert.deepEqual([merged.username, merged.bio], ["cyan", "new"]);
+  assert.equal((await shown(rename)).rejected, 1); // it has the same version, and the old bio
+  await assert.rejects(shown({ ...rename, merged: [{ ...bio, signature: rename.signature }] }), { code: "forged" });
+  await assert.rejects(shown({ ...rename, merged: [others] }), { code: "forged" });
+});
+
 test("nothing is signed but what was asked for", async (t) => {
   const signing = t.mock.method(crypto.subtle, "sign");
   const hello = { text: "hello" };
@@ -215,7 +243,34 @@ test("nothing is signed but what was asked for", async (t) => {
   assert.equal(signing.mock.callCount(), 0);
 });
 
-test("known bug: a gateway that drops a post cannot be told from one that has saved it", async () => {
+test("with a second gateway, a write that one of them drops is saved all the same", async () => {
+  const second = String(process.env.MURMUR_SECOND_GATEWAY);
+  const eve = await connect(url, { keys: await newKeys(), second });
+  for (const liar of ["nobody", url, second]) {
+    caller++;
+    lying(async (path, init) =>
+      path.startsWith(`${liar}/`) && !path.endsWith("/prepare")
+        ? Response.json({ state: "saved" })
+        : honestFetch(path, init),
+    );
+    /** @type {(write: () => Promise<{state: string}>) => Promise<void>} */
+    const untilSaved = async (write) => {
+      while ((await write()).state !== "saved") await new Promise((resolve) => setTimeout(resolve, 1000));
+    };
+    const [kept, gone] = [await eve.publish({ text: "kept" }), await eve.publish({ text: "gone" })];
+    for (const { id } of [kept, gone]) await untilSaved(() => eve.receipt(id));
+    await untilSaved(() => eve.delete(gone.id));
+    const bio = `not ${liar}`;
+    await untilSaved(() => eve.setProfile({ username: "eve", bio }));
+    lying(honestFetch);
+    const shown = [await ann.post(kept.id), await ann.post(gone.id)].map(({ results }) => results.length);
+    assert.deepEqual([shown, (await ann.profile(String(eve.key))).results[0].bio], [[1, 0], bio]);
+  }
+  lying(async (path, init) => (path.startsWith(`${second}/`) ? Response.error() : honestFetch(path, init)));
+  await assert.rejects(eve.publish({ text: "unheard" }), { code: "unconfirmed" });
+});
+
+test("a lone gateway that drops a post cannot be told from one that has saved it", async () => {
   /** @type {RequestInit | undefined} */
   let kept;
   lying(async (path, init) => {
@@ -305,5 +360,14 @@ test("no call waits for ever on a silent link", async (t) => {
       t.mock.timers.tick(60_000);
       assert.equal(await Promise.race([outcome, settle()]), "unreachable");
     }
+  }
+});
+
+test("a post with any choice of fields has the id that a peer gives it", async () => {
+  const samples = readFileSync(new URL("../internal/data/posting/testdata/posts4.txt", import.meta.url), "utf8");
+  for (const line of samples.trim().split("\n")) {
+    const [id, signed] = line.split(" ");
+    const record = readRecord(Buffer.from(signed, "hex"));
+    assert.deepEqual([await postID(record), readPost(record).text], [id, "storm"]);
   }
 });

@@ -44,8 +44,10 @@ func TestTheJavaScriptModuleUsesAGatewayAndCatchesItsLies(t *testing.T) {
 		t.Skip("needs Node.js")
 	}
 	_, gateway := newGateway(t)
+	_, second := newGateway(t)
 	node := exec.CommandContext(t.Context(), "node", "../../js/murmur.test.mjs")
-	node.Env = append(os.Environ(), "MURMUR_GATEWAY=http://"+gateway.Address())
+	node.Env = append(os.Environ(), "MURMUR_GATEWAY=http://"+gateway.Address(),
+		"MURMUR_SECOND_GATEWAY=http://"+second.Address())
 	if output, err := node.CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}
@@ -56,7 +58,7 @@ func TestAGatewayServesOnlyReadsAndSignedWrites(t *testing.T) {
 	host, gateway := newGateway(t)
 	description, err := openapi3.NewLoader().LoadFromFile("../../docs/build/openapi.yaml")
 	check(t, err)
-	documented := readFile(t, "../../docs", "gateway.md")
+	documented := readFile(t, "../../docs/build", "gateway.md")
 	for path, item := range description.Paths.Map() {
 		for method := range item.Operations() {
 			request, err := http.NewRequestWithContext(t.Context(), method, "http://"+gateway.Address()+path, nil)

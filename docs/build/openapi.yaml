@@ -186,6 +186,26 @@ paths:
         "200": {description: The page, content: {application/json: {schema: {$ref: "#/components/schemas/PostAnswer"}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/labels:
+    post:
+      operationId: labels
+      summary: Find the labels that follow from a draft's parent and @names. It publishes nothing.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Draft"}}}
+      responses:
+        "200":
+          description: The draft's labels and those that were found, and the reply:ID and @names for which some may be lacking
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [labels, unresolved]
+                properties:
+                  labels: {type: array, items: {type: string}}
+                  unresolved: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/trending:
     get:
       operationId: trending
@@ -394,6 +414,17 @@ paths:
         "202": {description: The word is on disk, content: {application/json: {schema: {$ref: "#/components/schemas/Retirement"}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/peers/accept-loss:
+    post:
+      operationId: acceptLoss
+      summary: Accept that posts may have been lost with the members that are missing now
+      description: >-
+        It takes effect in a range once most of its replicas have been told. Answers then name the loss,
+        and are no longer partial for it. A peer that stores no shards refuses (409).
+      responses:
+        "202": {description: The peer has taken the word, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/export:
     get:
       operationId: export
@@ -483,8 +514,6 @@ paths:
                   public: {type: boolean}
                   muted: {type: array, items: {type: string}, description: The keys that go on the list}
                   unmuted: {type: array, items: {type: string}, description: The keys that come off}
-                  note: {type: string, description: "For a withdrawal by an app that holds the key: an id that it deletes first, to tell its other devices"}
-                  withdrawn: {type: string, format: date-time, description: "For a publishing by such an app: the time of the last withdrawal, if any"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/mute-list-changes/{id}:
@@ -712,16 +741,16 @@ components:
         time: {type: string, format: date-time, description: "The post's, or a purge's until."}
         payload: {$ref: "#/components/schemas/Payload"}
         profile: {$ref: "#/components/schemas/ProfileChange"}
+        sets:
+          type: array
+          description: The fields of profile that the change sets.
+          items: {type: string, enum: [username, display_name, bio, payload]}
         import: {type: string}
         deleted: {$ref: "#/components/schemas/Count"}
-        undecided:
-          type: array
-          description: The posts that a purge would delete if it were confirmed, oldest first.
-          items: {$ref: "#/components/schemas/PostID"}
 
     Hold:
       type: string
-      enum: [copy, purge, flag, posts, profile]
+      enum: [copy, purge, flag, clock, lost, version, offline, profile]
       description: Why the peer leaves a write for the member to confirm or cancel.
 
     Prepared:
@@ -733,7 +762,7 @@ components:
         signatures: {type: array, items: {type: string, format: byte}, description: "The caller adds an Ed25519 signature of each message, in order."}
         request_id: {type: string}
         base: {type: integer, minimum: 0, description: The version whose other fields a profile keeps. The write gets a 409 if that is no longer the newest.}
-        mute_list_change: {type: string, description: "The id of a change of a list of mutes, which the app may add. The write gets a 409 if that has been stopped."}
+        mute_list_change: {type: string, description: "The id of a change of a list of mutes, which the app adds to each of that change's writes. The write gets a 409 if that has been stopped."}
 
     Outcome:
       type: object
@@ -810,6 +839,16 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         listed: {$ref: "#/components/schemas/Count"}
         state: {type: string, enum: [saved, pending]}
+        writes:
+          type: array
+          description: For an app that holds the key. It prepares, signs and submits each with mute_list_change, and then asks again.
+          items:
+            type: object
+            required: [key]
+            properties:
+              key: {$ref: "#/components/schemas/Key"}
+              post: {$ref: "#/components/schemas/Draft"}
+              delete: {$ref: "#/components/schemas/PostID"}
 
     Mute:
       type: object
@@ -852,12 +891,22 @@ components:
         signed: {type: string, format: byte, description: Holds the username verbatim as UTF-8.}
         signature: {type: string, format: byte, description: The key's Ed25519 signature of `signed`.}
         payload: {$ref: "#/components/schemas/Payload"}
+        merged:
+          type: array
+          description: Other versions that fields are from, if edits have crossed.
+          items:
+            type: object
+            required: [signed, signature]
+            properties:
+              signed: {type: string, format: byte}
+              signature: {type: string, format: byte}
 
     Answer:
       type: object
       required: [partial, next, took_ms, shards]
       properties:
-        partial: {type: boolean, description: "The page may lack a result: a shard is missing, or time ran out."}
+        partial: {type: boolean, description: "The page may lack a result: a shard is missing or has lost posts, or time ran out."}
+        lost: {type: boolean, description: "It is partial only for a shard's lost posts, so asking again will not help."}
         next: {type: string, nullable: true, description: "The cursor of the next page. An empty partial page can have one: stop or wait there."}
         took_ms: {type: number}
         shards:
@@ -870,6 +919,8 @@ components:
               state: {type: string, enum: [responded, missing, skipped]}
               responders: {$ref: "#/components/schemas/Keys"}
               covered: {type: boolean}
+              gap_until: {type: string, format: date-time, description: "Posts dated up to then may be lacking, and deleted ones may show. Newer ones are complete."}
+              gap: {type: string, enum: [unreachable, lost, accepted], description: "Why, if there is a `gap_until`."}
 
     PostAnswer:
       allOf:

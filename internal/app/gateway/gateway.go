@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -32,9 +33,12 @@ type Peer interface {
 	Verify(signed api.Prepared) (*posting.Record, error)
 	// HasTaken reports whether such a write, or its request, is known to be pending or made.
 	HasTaken(record *posting.Record, requestID string) bool
-	// HasRequest reports whether a request id has made a post of this one's author. RequestIDs counts all such.
+	// HasRequest reports whether a request id has made a post of this one's author.
 	HasRequest(post *posting.Record, requestID string) bool
-	RequestIDs() int
+	// ForgetRequestIDs erases those whose posts are dated before a time, and counts the rest.
+	ForgetRequestIDs(before time.Time) (kept int)
+	// LimitProfiles forgets those of keys that do not write here, if they take more than so many bytes.
+	LimitProfiles(maxBytes int64)
 	// MakeRoom frees disk, and loses no pending write.
 	MakeRoom() error
 }
@@ -51,6 +55,7 @@ type Server struct {
 	http        *http.Server
 	stopStreams context.CancelFunc
 	served      chan error
+	chores      sync.WaitGroup
 }
 
 // Listen returns a listener for Serve, on which a dead stream soon gives up its caller's place.
@@ -71,6 +76,7 @@ func Serve(listener net.Listener, peer Peer, sites Sites, log *slog.Logger) *Ser
 		ErrorLog:       slog.NewLogLogger(log.Handler(), slog.LevelDebug), // strangers cause these
 	}}
 	s.http.ConnState = newConnections(sites.Proxies).note
+	s.chores.Go(func() { limitProfiles(streams, peer, maxProfileBytes) })
 	go func() { s.served <- s.http.Serve(listener) }()
 	return s
 }
@@ -78,6 +84,7 @@ func Serve(listener net.Listener, peer Peer, sites Sites, log *slog.Logger) *Ser
 // Close ends live searches, gives other requests a moment to finish, and stops.
 func (s *Server) Close() error {
 	s.stopStreams()
+	defer s.chores.Wait()
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
 	if s.http.Shutdown(ctx) != nil {

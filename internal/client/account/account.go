@@ -5,10 +5,8 @@ package account
 import (
 	"context"
 	"io"
-	"sync/atomic"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/network"
 	"github.com/murmur-search/murmur/internal/client/publish"
@@ -44,8 +42,6 @@ type Account struct {
 	muted       mutedKeys
 	listReads   listReads
 	listChanges listChanges
-	// lastVersion keeps apart the profiles that are signed here at the same moment.
-	lastVersion atomic.Uint64
 
 	// chores read followed lists and bring old data up to date, until ctx ends.
 	chores async.Group
@@ -62,7 +58,7 @@ func Open(cfg Config) (*Account, error) {
 		store: cfg.Store, rules: cfg.Rules, clock: cfg.Clock, keyring: keyring, submitters: newSubmitters(),
 		delegates:   delegates{store: cfg.Store, network: cfg.Rules.ID(), seed: cfg.PeerSeed},
 		listReads:   listReads{began: map[posting.Key]time.Time{}},
-		listChanges: listChanges{latest: map[posting.Key]*api.MuteListChange{}},
+		listChanges: listChanges{latest: map[posting.Key]*listChange{}},
 	}
 	a.ctx = a.chores.Open()
 	if err := publish.ResumeTime(a.store, a.clock); err != nil {
@@ -78,15 +74,10 @@ func (a *Account) Resume(reader *search.Reader, writing publish.Config) (*publis
 	if err := a.loadPurges(); err != nil {
 		return nil, err
 	}
-	writing.Signer, writing.Authors, writing.Shared = a.claimant, a.authors, a.mayBeElsewhere
-	writing.Barred, writing.FindProfile, writing.Find = a.purges.barred, a.findProfile, reader.Find
-	started := make(chan struct{}) // the publisher resumes its writes before it is returned
-	writing.SettleCopy = func(ctx context.Context, pending *posting.Record) error {
-		<-started
-		return a.settleCopy(ctx, pending)
-	}
+	writing.Signer, writing.Authors, writing.PostsAt = a.claimant, a.authors, reader.PostsAt
+	writing.Barred, writing.FindProfile, writing.Find = a.purges.barred, reader.FindProfile, reader.Find
+	writing.Withdrawn = a.isWithdrawn
 	a.publisher = publish.Start(writing)
-	close(started)
 	a.resumePurges()
 	return a.publisher, nil
 }

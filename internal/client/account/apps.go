@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/network"
+	"github.com/murmur-search/murmur/internal/client/profile"
 	"github.com/murmur-search/murmur/internal/client/publish"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/disk/metakey"
@@ -37,12 +40,6 @@ func (a *Account) authors() (keys []posting.Key) {
 	return keys
 }
 
-// mayBeElsewhere reports whether other devices may write as an author too.
-func (a *Account) mayBeElsewhere(author posting.Key) bool {
-	_, here := a.keyring.byKey(author)
-	return !here || a.keyring.isShared(author)
-}
-
 // Prepare returns the bytes that an app must sign to make a write with its own key. It changes nothing.
 func (a *Account) Prepare(ctx context.Context, write api.Write) (prepared api.Prepared, err error) {
 	key, err := parseKey(write.Key)
@@ -60,8 +57,8 @@ func (a *Account) Prepare(ctx context.Context, write api.Write) (prepared api.Pr
 		if known, err = a.knownProfiles(ctx, key); err != nil {
 			return prepared, Explained(err)
 		}
-		if publish.KeptBy(*write.Profile) != 0 {
-			prepared.Base = new(known.newest().Version)
+		if !profile.SetsAll(*write.Profile) {
+			prepared.Base = new(known.Foreseen().Version())
 		}
 	}
 	record, err := a.compose(ctx, a.delegates.composer(delegate.For), write, known)
@@ -94,17 +91,21 @@ func (a *Account) compose(ctx context.Context, author posting.Signer, write api.
 	case post && (write.Post.Import != "" || len(write.Post.Replaces) > 0 || heedsDeletes(*write.Post)):
 		return nil, api.Errorf(api.ErrInvalid, "only the posts of a local identity can belong to an import")
 	case post && !remove && !profile && unnamed(write.Post.As):
-		return a.publisher.Compose(author, *write.Post)
+		if !write.Post.Time.IsZero() { // the peer cannot sign the post anew if it meets a purge
+			within, cancel := context.WithTimeout(ctx, purgePatience/2)
+			defer cancel()
+			a.hearPurges(within, author.Key())
+		}
+		return a.composePost(ctx, author, *write.Post)
 	case remove && !post && !profile:
 		id, err := parseID(write.Delete)
 		if err != nil {
 			return nil, err
-		} else if write.Delete == a.listChanges.of(author.Key()).Note {
-			return author.Tombstone(id)
 		}
 		return a.publisher.Tombstone(ctx, author, id)
 	case profile && !post && !remove && unnamed(write.Profile.As):
-		return a.composeProfile(author, *write.Profile, known)
+		update, err := a.composeProfile(author, *write.Profile, known)
+		return update.Profile, err
 	}
 	return nil, api.Errorf(api.ErrInvalid, "a write with a key of its own is one post, delete, purge or profile, and names no local identity")
 }
@@ -121,10 +122,11 @@ func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome,
 	}
 	var outcome api.Outcome
 	switch {
+	case signed.MuteListChange != "":
+		return a.writeInChange(ctx, signed.MuteListChange, record, publish.Origin{RequestID: signed.RequestID})
 	case record.Kind == posting.Post:
 		var receipt api.Receipt
-		withdrawn := int64(posting.OrderAt(a.listChanges.of(record.Author).Withdrawn))
-		receipt, err = a.post(ctx, record, publish.Origin{RequestID: signed.RequestID, Relists: withdrawn})
+		receipt, err = a.post(ctx, record, publish.Origin{RequestID: signed.RequestID})
 		outcome = api.Outcome{State: receipt.State, Post: &receipt}
 	case record.Kind == posting.Tombstone && record.ID.IsCutoff():
 		outcome, err = a.submitCutoff(ctx, record)
@@ -145,23 +147,26 @@ var errPurgeUnheard = api.Errorf(api.ErrUnavailable,
 	"too few replicas answer to begin deleting the key's posts; try again")
 
 func (a *Account) composeCutoff(ctx context.Context, app posting.Signer, request api.Purge) (*posting.Record, error) {
-	seen := a.surveyFor(ctx, app.Key(), purgePatience/2)
-	if seen == nil {
-		return nil, cmp.Or(ctx.Err(), errPurgeUnheard)
+	for pause := time.Duration(0); pause < purgePatience/2 && async.Sleep(ctx, pause); pause = 2*pause + surveyPause {
+		if epoch, whole := a.hearPurges(ctx, app.Key()); whole && a.clock.Confirmed() {
+			order := purgeOrder{Author: app.Key(), Limit: limitOf(request)}
+			order.Until = min(order.Limit, posting.OrderAt(a.publisher.Stamp()))
+			return app.Tombstone(order.recorded(epoch, order.Until).Record)
+		} else if a.reader.Endpoint.Unanswered() > purgePatience {
+			break
+		}
 	}
-	return app.Tombstone(purgeOrder{Author: app.Key(), Spares: limitOf(request)}.reached(*seen).Cutoff)
+	return nil, cmp.Or(ctx.Err(), errPurgeUnheard)
 }
 
-// submitCutoff begins an app's purge. The rest needs the app, so there is no use in keeping it pending.
+// submitCutoff saves an app's purge, which the holders of its shard then carry out. It is never kept pending.
 func (a *Account) submitCutoff(ctx context.Context, cutoff *posting.Record) (api.Outcome, error) {
 	within, cancel := context.WithTimeout(ctx, purgePatience+a.reader.LinkGrace())
 	defer cancel()
 	if a.publisher.SaveCutoff(within, cutoff) != nil {
 		return api.Outcome{}, cmp.Or(ctx.Err(), errPurgeUnheard)
 	}
-	// A number is at least the time of its survey, so a repeat gives the same until.
-	until := cmp.Or(cutoff.ID.Order(), min(cutoff.ID.Number(), posting.OrderAt(a.publisher.Stamp())))
-	return api.Outcome{State: api.Saved, Until: posting.FirstAt(until).Time()}, nil
+	return api.Outcome{State: api.Saved, Until: posting.FirstAt(cutoff.ID.Until()).Time()}, nil
 }
 
 // Verify returns the record of a signed write.
@@ -170,7 +175,7 @@ func (a *Account) Verify(signed api.Prepared) (*posting.Record, error) {
 		return nil, api.Errorf(api.ErrInvalid, "send the messages as they were prepared, with one signature for each")
 	}
 	record, err := posting.Assemble(a.rules.ID(), signed.Messages[0], signed.Signatures[0])
-	if err == nil && (record.Kind == posting.Claim || record.Kind == posting.Card) {
+	if err == nil && (record.Kind == posting.Claim || record.Kind == posting.Card || record.Parts != nil) {
 		err = posting.ErrMalformed
 	}
 	if err == nil {
@@ -187,11 +192,7 @@ func (a *Account) Verify(signed api.Prepared) (*posting.Record, error) {
 
 // HasTaken reports whether a signed write, or its request, is known to be pending or made.
 func (a *Account) HasTaken(record *posting.Record, requestID string) bool {
-	if a.publisher.HasTaken(record, requestID) {
-		return true
-	}
-	noted, _ := store.Get(a.store, store.Meta, editKey(record)) // a failed store takes no writes
-	return noted != nil
+	return a.publisher.HasTaken(record, requestID) || a.publisher.TookProfile(record)
 }
 
 // HasRequest reports whether a request id has made a post of this one's author.

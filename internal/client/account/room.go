@@ -1,7 +1,10 @@
 package account
 
 import (
+	"bytes"
 	"cmp"
+	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/client/publish"
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -27,19 +30,33 @@ func (s submitters) add(key posting.Key, change int) {
 	s <- counts
 }
 
-// RequestIDs counts those that have made posts here.
-func (a *Account) RequestIDs() int {
-	return store.Peek(a.store, func(tx store.Reader) (count int) {
-		for range store.Under(tx, store.Meta, []byte(metakey.RequestPrefix)) {
-			count++
+// ForgetRequestIDs is for a gateway. It erases those whose posts are dated before a time, and counts the rest.
+func (a *Account) ForgetRequestIDs(before time.Time) (kept int) {
+	old := store.Peek(a.store, func(tx store.Reader) (keys [][]byte) {
+		for key, made := range store.Under(tx, store.Meta, []byte(metakey.RequestPrefix)) {
+			if kept++; len(made) >= len(posting.ID{}) && posting.ID(made).Time().Before(before) {
+				keys = append(keys, bytes.Clone(key))
+			}
 		}
-		return count
+		return keys
 	})
+	return kept - a.erase(store.Meta, old)
+}
+
+// erase deletes any number of keys, in commits that a full store's reserve has room for, and counts those that went.
+func (a *Account) erase(table store.Table, all [][]byte) (erased int) {
+	const perCommit = 1000
+	for keys := range slices.Chunk(all, perCommit) {
+		if store.UpdateFromReserve(a.store, func(w store.Writer) error { return deleteAll(w, table, keys) }) == nil {
+			erased += len(keys)
+		}
+	}
+	return erased
 }
 
 // MakeRoom is for a gateway, whose store strangers fill. It erases the older half of the receipts, and each key that
 // then has nothing here, which is thus as new as on another gateway.
-// Pending writes, request ids and the profiles seen stay, since right answers rest on them.
+// Pending writes stay. Request ids and the profiles seen have limits of their own.
 func (a *Account) MakeRoom() error {
 	_, err := unlessStalled(a, func() (any, error) {
 		submitting := <-a.submitters
@@ -69,7 +86,7 @@ func forgetIdleApps(w store.Writer, busy map[posting.Key]bool) error {
 	var notes [][]byte
 	for _, permit := range keysUnder(w, store.Meta, []byte(metakey.PermitPrefix)) {
 		app := posting.Key(permit[len(metakey.PermitPrefix):])
-		if busy[app] || hasReceipt[posting.CutoffID(app, 0, 0).Author()] {
+		if busy[app] || hasReceipt[app.Tag()] {
 			continue
 		}
 		notes = append(notes, permit)

@@ -34,6 +34,10 @@ const (
 	toTerms   step = "terms"
 	toAll     step = "all"
 	toRecalls step = "recalls"
+	// opening puts a tombstone on its author's shard as unfinished, so that the replicas see it through if we do not.
+	opening step = "open"
+	// followingUp deletes the later edits of a deleted post.
+	followingUp step = "follow up"
 	// restoring puts a half-published post on its author's shard, where it earns its tombstone.
 	restoring    step = "restore"
 	awaitingPost step = "await post"
@@ -74,11 +78,11 @@ type report struct {
 	admission *wire.Admission
 	// recalled says that the author's shard has a tombstone among its recalls, and has not met its post.
 	recalled bool
+	// finished says that it has a tombstone which has reached its post's terms.
+	finished bool
 	// met are the records that the author's replicas have shown, and cutoff one that holds a post back.
 	met    []*posting.Record
 	cutoff *posting.Record
-	// metAll says that one of those replicas lacks no saved version.
-	metAll bool
 }
 
 // course is where a write stands. Only its task is kept on disk.
@@ -126,8 +130,8 @@ func (c *course) next(done step, r report, now time.Time) step {
 		c.ahead = []step{preparing, admitting}
 	case done == admitting:
 		c.plan(r)
-	case done == toAll && c.subject.Kind == posting.Profile && !c.isDuty() && !r.metAll:
-		c.retry() // a version from beyond a cut would still show under its name
+	case done == toAll && len(c.Former) > known:
+		c.ahead = []step{toAll, finishing} // for the shards of the version that it has met
 	case done == toRecalls && !c.subject.ID.IsCutoff():
 		c.awaitPost()
 	case done == finishing:
@@ -143,20 +147,33 @@ func (c *course) next(done step, r report, now time.Time) step {
 
 // plan follows an admission.
 func (c *course) plan(r report) {
-	lacksPost := c.subject.Kind == posting.Tombstone && (r.recalled || r.admission.Slot.Number != wire.FreeSlot)
 	switch {
+	case c.isDuty() && c.subject.Kind == posting.Tombstone:
+		c.ahead = []step{toTerms, toAuthor, finishing}
 	case c.isDuty():
 		c.ahead = []step{toAll, finishing}
 	case c.subject.ID.IsCutoff():
 		c.ahead = []step{toRecalls, finishing}
 	case c.subject.Kind == posting.Post:
 		c.ahead = []step{committing, toAll, finishing}
-	case !lacksPost:
+	case c.subject.Kind == posting.Profile:
 		// The author's replicas name the versions whose shards it must reach, and see it through if we do not.
 		c.ahead = []step{committing, toAuthor, toAll, finishing}
-	case c.knowsTerms():
-		c.ahead = []step{committing, toTerms, toAuthor, toAll, finishing}
-	case !r.recalled:
+	default:
+		c.planDelete(r)
+	}
+}
+
+// planDelete has a tombstone go to its author's shard last, since it is the evidence there that the terms have it.
+func (c *course) planDelete(r report) {
+	atAuthor := !r.recalled && r.admission.Slot.Number == wire.FreeSlot
+	rest := []step{toTerms, toAuthor, toAll, followingUp, finishing}
+	switch {
+	case c.knowsTerms() && atAuthor && !r.finished:
+		c.ahead = append([]step{committing, opening}, rest...)
+	case c.knowsTerms() || r.finished:
+		c.ahead = append([]step{committing}, rest...)
+	case !atAuthor && !r.recalled:
 		// A delete whose post never comes must be possible to give up, so a recall does not commit it.
 		c.ahead = []step{toRecalls}
 	default:
@@ -195,20 +212,20 @@ func (c *course) retry(first ...step) {
 	c.ahead, c.pause, c.retrying = append(first, resting), longer(c.pause), true
 }
 
-// meet takes in the other versions of the record. A later one takes over, and earlier ones must be displaced.
+// meet takes in the other versions of the record. The course goes on with their merge, and must displace the rest.
 func (c *course) meet(others []*posting.Record) {
 	for _, other := range others {
-		known := func(raw []byte) bool { return posting.SumOf(raw) == other.Sum }
-		if other.Kind == posting.Post && rivals(c.subject, other) {
+		if !rivals(c.subject, other) {
+			continue
+		}
+		if other.Kind == posting.Post {
 			c.shownPost = other.Raw
 		}
-		switch {
-		case !rivals(c.subject, other):
-		case other.Supersedes(c.subject):
-			c.moveOn(other)
-			return
-		case slices.ContainsFunc(c.Former, known):
-		case other.Kind == posting.Post || !other.SameNames(c.subject):
+		if merged := posting.Merge(c.subject, other); merged != c.subject {
+			c.moveOn(merged)
+		}
+		known := slices.ContainsFunc(c.Former, func(raw []byte) bool { return posting.SumOf(raw) == other.Sum })
+		if !known && other.Sum != c.subject.Sum && (other.Kind == posting.Post || !other.SameNames(c.subject)) {
 			c.Former = append(c.Former, other.Raw)
 		}
 	}
@@ -226,9 +243,7 @@ func (c *course) moveOn(later *posting.Record) {
 	if c.Sent || c.isDuty() || later.Kind != posting.Profile {
 		c.Former = append(c.Former, c.Record)
 	}
-	if later.Kind == posting.Profile {
-		c.Keeps, c.Doubt, c.Rank = 0, nil, 0
-	}
 	c.Unfinished = c.Unfinished || c.subject.Kind == posting.Post
-	c.Record, c.subject = later.Raw, later
+	c.subject = later.Finished()
+	c.Record = c.subject.Raw
 }

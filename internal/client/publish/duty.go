@@ -23,15 +23,8 @@ var errExcused = errors.New("the author's device has done this duty")
 
 // Owe records, as part of an update, the duty to take winner to the shards of loser.
 func (p *Publisher) Owe(w store.Writer, winner, loser *posting.Record, rank int) error {
-	t := task{Record: winner.Raw, Former: [][]byte{loser.Raw}, Pause: time.Duration(rank+1) * dutyPause}
+	t := task{Record: winner.Finished().Raw, Former: [][]byte{loser.Raw}, Pause: time.Duration(rank+1) * dutyPause}
 	return t.put(w, dutyKey(loser.ID, loser.Sum))
-}
-
-// seeThrough takes on the duty to save another device's version of a profile, which only one replica may have.
-func (p *Publisher) seeThrough(profile *posting.Record) error {
-	defer p.wake(false)
-	t := task{Record: profile.Raw, Pause: 1}
-	return p.Store.Update(func(w store.Writer) error { return t.put(w, dutyKey(profile.ID, profile.Sum)) })
 }
 
 func dutyKey(id posting.ID, loser posting.Sum) []byte { return append(taskKey(id, loser), 0) }

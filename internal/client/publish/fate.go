@@ -25,11 +25,11 @@ type fate struct {
 	alongside func(store.Writer) error
 	// inOutbox may be read without the lock.
 	inOutbox atomic.Bool
-	// So may landed: the author's replicas have saved a profile, and shown nothing that it must take in.
-	landed atomic.Bool
 	// dropped is the reason, if it was.
 	dropped  error
 	finished bool
+	// untold says that the request of a post has yet to be answered, so that nobody knows its ID.
+	untold bool
 }
 
 var (

@@ -20,7 +20,7 @@ func (j *job) runUntil(goal step) bool {
 		if j.ctx.Err() != nil && s != finishing {
 			return false
 		}
-		last = j.take(s, last)
+		last = j.withPurge(j.take(s, last))
 	}
 	return true
 }
@@ -33,15 +33,15 @@ func (j *job) take(s step, last report) (r report) {
 	case preparing:
 		r.err = j.prepare()
 	case admitting:
-		r = j.withConcurrent(j.admitInTurn())
+		r = j.admitInTurn()
 	case committing:
 		r.err = j.commit()
 	case noting:
 		r.err = j.save()
-	case toAuthor, toTerms, toAll, toRecalls:
-		if r = j.withConcurrent(j.send(s)); r.err == nil {
-			r.err = j.heedList()
-		}
+	case opening, toAuthor, toTerms, toAll, toRecalls:
+		r = j.send(s)
+	case followingUp:
+		r.err = j.deleteLaterEdits()
 	case restoring:
 		j.restorePost()
 	case awaitingPost:
@@ -51,6 +51,9 @@ func (j *job) take(s step, last report) (r report) {
 	case refusing:
 		j.refuse(last.err)
 	default:
+		if r.err = j.holdIfLost(); r.err != nil {
+			break
+		}
 		if r.err = j.unlessDropped(j.finish); r.err != nil && j.ctx.Err() == nil {
 			j.Log.Warn("cannot record the end of a write", "error", r.err)
 		}
@@ -77,9 +80,9 @@ func (j *job) prepare() error {
 		return errNeedless
 	case j.mustWait(j.subject):
 		return errAgain
-	case j.needsEarlyRecall():
-		return j.recallEarly()
-	case j.subject.Kind == posting.Profile && !j.isDuty() && !j.Sent:
+	case j.subject.Kind == posting.Tombstone && !j.knowsTerms():
+		j.learnFoundPost()
+	case j.Edit != nil:
 		return j.readyProfile()
 	case j.subject.Kind == posting.Post && !j.retrying && !j.inOutbox.Load() && j.Slot.Number != noSlot:
 		j.lookAhead(j.shards(), j.subject, j.ticket)
@@ -87,36 +90,18 @@ func (j *job) prepare() error {
 	return nil
 }
 
-// mustWait reports whether a post or profile may not go yet, whatever the network says.
+// mustWait reports whether a post may not go yet, whatever the network says.
 func (j *job) mustWait(record *posting.Record) bool {
-	if record.Kind != posting.Tombstone && j.Doubt != nil && !j.Clock.Confirmed() {
+	if record.Kind == posting.Post && j.Doubt != nil && !j.Clock.Confirmed() {
 		return true
 	}
 	// No replica would take a post that is dated ahead, and once admitted it could not simply be cancelled.
-	_, misdated := j.rightDate(&j.task, record)
-	ahead := !misdated && record.ID.Time().After(j.Verifier.Now().Add(FutureSlack))
-	return record.Kind == posting.Post && (ahead || j.Barred(record) != nil || j.namesUnsettledPost(record))
-}
-
-// awaitsNewParts reports whether the job deletes a part of a list of mutes whose keys may be in one that is pending.
-// Followers would lack them meanwhile. An app's delete learns its post only from its admission.
-func (j *job) awaitsNewParts() bool {
-	if j.Sent || j.subject.Kind != posting.Tombstone || len(j.Former) == 0 || j.Unfinished {
-		return false
-	}
-	post, err := posting.Parse(j.Former[0])
-	return err == nil && isListPart(post) && slices.ContainsFunc(j.jobsOf(post.Author), func(other *job) bool {
-		mayReplace := other.first.Accepted <= j.Accepted || api.IsMuteListCopy(other.record.Labels)
-		return isListPart(other.record) && mayReplace && j.Barred(other.record) == nil
-	})
+	return record.Kind == posting.Post && (j.isAhead(record) || j.Barred(record) != nil)
 }
 
 func (j *job) commit() (err error) {
-	if j.awaitsNewParts() {
-		return errAgain
-	}
-	if err := j.heedList(); err != nil {
-		return err
+	if post, seen := j.found.Peek(j.subject.ID); seen && post == nil && len(j.Former) > 0 {
+		j.found.Remove(j.subject.ID) // the network has the deleted post again
 	}
 	if !j.Sent || len(j.Former) != len(j.latest.Former) {
 		admitted, sent := j.Admitted, j.Sent
@@ -142,26 +127,24 @@ func (j *job) send(s step) (r report) {
 		return report{err: j.deliverRecall()}
 	case s == toTerms:
 		return report{err: j.deliverAll(all[1:], record, j.ticket)}
+	case j.isDuty() && s == toAuthor:
+		return report{err: j.deliverAll(all[:1], record, j.ticket)}
 	case j.isDuty():
 		return report{err: j.deliverNewNamesFirst(all)}
+	case s == opening:
+		all = []*delivery{{term: all[0].term, opens: true}}
+		r.err = j.deliverAll(all, record, j.ticket)
 	case s == toAuthor:
 		r.err = j.deliverAll(all[:1], record, j.ticket)
 	default:
 		r.err = j.deliverNewNamesFirst(all)
 	}
 	atAuthor := all[0]
-	for _, raw := range atAuthor.met {
-		if other, err := j.Verifier.Open(raw); err == nil {
-			r.met = append(r.met, other)
-		}
-	}
+	r.met = j.metVersions(all)
 	if j.anchored = atAuthor.saved; !j.anchored {
 		r.cutoff = j.cutoffAmong(atAuthor.met, record)
 	}
-	r.metAll, atAuthor.met = atAuthor.metAll, nil
-	if s == toAll && record.Kind == posting.Profile && !r.metAll {
-		atAuthor.saved = false // so that the next attempt asks again
-	}
+	atAuthor.met = nil
 	return r
 }
 
@@ -233,7 +216,7 @@ func (j *job) finish() (err error) {
 	defer func() { j.finished = err == nil }()
 	id := j.record.ID
 	if j.subject.Kind == posting.Tombstone && !j.isDuty() {
-		j.noteDeleted(id)
+		j.found.Add(id, nil)
 	}
 	j.Caution = *j.caution.Load()
 	j.mu.Lock()

@@ -154,7 +154,7 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 		// A contact that invents lanes can choose some in which its accomplices are a quorum.
 		bare := w.write.Hinted && round.Bare(stored)
 		h.unconfirmed = bare && quorum.Count(answers, comesTo(wire.Unconfirmed)) >= ring.Replicas-ring.Quorum
-		h.saved = len(stored) >= ring.Quorum && !h.unconfirmed
+		h.saved = quorum.Saves(stored) && !h.unconfirmed
 		if h.saved && bare && round.AwaitsMore() {
 			h.saved = false
 			continue
@@ -181,10 +181,10 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 	return h
 }
 
-// noteOthers keeps the versions that the author's replicas have shown.
+// noteOthers keeps the versions that the author's replicas, or any of a profile's, have shown.
 func (w *writing) noteOthers(answers []written) {
 	for _, a := range answers {
-		if w.isAtAuthor() && len(a.Body.Others) <= wire.MaxOthers {
+		if (w.isAtAuthor() || w.subject.Kind == posting.Profile) && len(a.Body.Others) <= wire.MaxOthers {
 			w.delivery.met = append(w.delivery.met, a.Body.Others...)
 			w.delivery.metAll = w.delivery.metAll || a.Body.Outcome == wire.Stored && !a.Body.Partial
 		}

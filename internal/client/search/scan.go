@@ -48,8 +48,9 @@ type scan struct {
 	doubted []posting.ID
 	// admitting says that the answer is for an admission.
 	admitting bool
-	// markers have put those in doubt.
-	markers markers
+	// markers have put those in doubt, in markingReads.
+	markers      markers
+	markingReads map[shard.Shard]markingRead
 	// have are the records that need not be sent again.
 	have []wire.Ref
 	// routes, if set, is a lookup of the home that is already under way, and ahead the read that it starts.
@@ -106,6 +107,8 @@ type coverage struct {
 	floor                posting.ID
 	// doubtful says that some of that rests on replicas that may lack posts.
 	doubtful bool
+	// gap is what its shards may lack from floor upwards.
+	gap wire.Gap
 	// asOf is the time before which the posts that it vouches for were saved.
 	asOf time.Time
 	// advised are the relays that contacts named, and metBusy says that a peer was too busy to send the first page.
@@ -115,6 +118,8 @@ type coverage struct {
 	relayed    bool
 	relayCount int
 	marks      markers
+	// marking has the reads in which those came.
+	marking map[shard.Shard]markingRead
 	testimony
 	// unmarked are the pages whose marks are implied.
 	unmarked []unmarkedPage
@@ -124,11 +129,13 @@ type coverage struct {
 	unread []*source
 	// unweighed are the marks of pages that made no quorum.
 	unweighed []wire.Mark
+	// cutShort says that those pages may be just the liars', which come first.
+	cutShort bool
 	// listed says that some replica has listed or marked a record, in a quorum or not.
 	listed bool
 }
 
-func (c coverage) whole() bool { return c.finished && !c.doubtful }
+func (c coverage) whole() bool { return c.finished && !c.doubtful && !c.awaitsGap() }
 
 func (c coverage) lowestShown(p *pool) posting.ID {
 	if c.progressed {
@@ -181,7 +188,7 @@ func (s *scan) run(ctx context.Context) coverage {
 		below, _ := c.floor.Previous()
 		rest := &scan{Reader: s.Reader, home: s.home, pool: s.pool, want: s.want, slack: s.slack, proofs: true, hints: s.hints, ration: s.ration}
 		more := rest.coverFrom(ctx, s.pool.low, below)
-		if c.finished, c.doubtful = more.finished, more.doubtful; more.progressed {
+		if c.finished, c.doubtful, c.gap = more.finished, more.doubtful, joinGaps(c.gap, more.gap); more.progressed {
 			c.floor = more.floor
 		}
 		c.hear(more.testimony)
@@ -189,6 +196,7 @@ func (s *scan) run(ctx context.Context) coverage {
 		c.doubtful = c.doubtful || len(c.disputed) > 0
 	}
 	s.weighTestimony(&c)
+	c.settleGap()
 	return c
 }
 
@@ -269,7 +277,7 @@ func (s *scan) settleDisputes(ctx context.Context, c coverage) []*posting.Record
 			proof.doubted = append(proof.doubted, record.ID)
 		}
 	}
-	proof.markers = c.marks
+	proof.markers, proof.markingReads = c.marks, c.marking
 	var markers []shard.Shard
 	for _, record := range disputed {
 		markers = append(markers, c.marks.of(record)...)
@@ -277,7 +285,7 @@ func (s *scan) settleDisputes(ctx context.Context, c coverage) []*posting.Record
 	proven := proof.coverFrom(ctx, disputed[len(disputed)-1].ID, disputed[0].ID, markers...)
 	proof.weighTestimony(&proven)
 	// An answer that is flagged anyway can do with doubtful pages, or one liar could empty it for as long as the doubt lasts.
-	if proven.whole() || proven.finished && c.doubtful {
+	if proven.whole() || proven.finished && (c.doubtful || c.awaitsGap()) {
 		return nil
 	}
 	return disputed

@@ -22,6 +22,8 @@
 // Format 3 is a post with labels, whose text may be empty. Between format 2's fields and the body it has:
 //
 //	length (2) | the labels, with a space between them
+//
+// Each kind that has a format 4 gives that in its own file.
 package posting
 
 import (
@@ -30,7 +32,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"math"
 )
 
 // Kind is what a record is. It is the record's first byte in format 1; the high four bits there are the format.
@@ -85,10 +86,14 @@ type Record struct {
 	Payload []byte
 	// Labels are a post's, as its author wrote them. They are signed and indexed.
 	Labels []string
+	// TextRules is the version of the rules for terms under which a post was signed. It is no part of the Sum.
+	TextRules uint8
 	// Nonce is zero if the author's key has the work itself.
 	Nonce uint64
 	// permit is set in a claim that a delegate signed: the delegate's key, then the author's signature.
 	permit []byte
+	// trailerSize counts the bytes at the end of a tombstone that are not signed.
+	trailerSize int
 
 	Version     uint64
 	Username    string
@@ -98,17 +103,21 @@ type Record struct {
 	// UsernameOnly marks a profile in format 1, which is in no shard but its username's. Copies of it were left
 	// under its former names and never brought up to date, so its other names must not find it there.
 	UsernameOnly bool
+	// Parts are the signed profiles of a merged one, that with the username first.
+	Parts []*Record
+	// counters are those of a signed profile in format 4.
+	counters *[len(Fields{})]uint64
 }
 
 // Parse decodes a record and checks its form, but not its signature. It copies raw.
 func Parse(raw []byte) (*Record, error) {
-	if len(raw) < headerSize || len(raw) > maxRecordSize {
+	if len(raw) < headerSize || len(raw) > maxRecordSize && !isMerged(raw) {
 		return nil, ErrMalformed
 	}
 	raw = bytes.Clone(raw)
 	r := &Record{Kind: KindOf(raw), Author: AuthorOf(raw), Sum: SumOf(raw), Raw: raw}
 	body, format, ok := raw[headerSize:], raw[signatureSize]&formatBits, true
-	if format != formatOne {
+	if format != formatOne && r.Kind != Post {
 		body, ok = r.parseExtra(body, format)
 	}
 	if !ok {
@@ -123,13 +132,12 @@ func Parse(raw []byte) (*Record, error) {
 func (r *Record) parseBody(format byte, body []byte) error {
 	switch {
 	case r.Kind == Post:
-		return r.parsePost(format, body)
+		return r.parsePost()
 	case r.Kind == Profile:
 		return r.parseProfile(format, body)
 	case format > formatTwo:
 		return ErrMalformed
-	case r.Kind == Tombstone && len(body) == len(ID{}) && ID(body).By(r.Author) && ID(body).Order() <= math.MaxInt64:
-		r.ID = ID(body)
+	case r.Kind == Tombstone && r.parseTombstone(body):
 	case r.Kind == Claim && (len(body) == claimSize || len(body) == claimSize+1 && body[claimSize] == spareMark):
 		copy(r.ID[:], body)
 	case r.Kind == Card && r.parseCard(body):
@@ -172,9 +180,17 @@ func KindOf(raw []byte) Kind {
 // AuthorOf reads the author of a well-formed record without parsing it.
 func AuthorOf(raw []byte) Key { return Key(raw[signatureSize+1 : headerSize]) }
 
-// SumOf hashes a well-formed record without parsing it.
+// SumOf hashes a well-formed record without checking it.
 func SumOf(raw []byte) Sum {
-	sum := sha256.Sum256(raw[signatureSize:])
+	if Kind(raw[signatureSize]) == Post&^formatBits|formatFour {
+		fields, _ := readPost(raw)
+		return fields.sum(AuthorOf(raw))
+	}
+	return hashOf(raw[signatureSize:])
+}
+
+func hashOf(b []byte) Sum {
+	sum := sha256.Sum256(b)
 	return Sum(sum[:len(Sum{})])
 }
 
@@ -187,21 +203,25 @@ func (r *Record) Unsigned() []byte {
 }
 
 // Signed returns the bytes that the author signed for a network.
-func (r *Record) Signed(network [16]byte) []byte { return signedBytes(network, r.Raw) }
+func (r *Record) Signed(network [16]byte) []byte {
+	return signedBytes(network, r.Raw[:len(r.Raw)-r.trailerSize])
+}
 
 func signedBytes(network [16]byte, raw []byte) []byte {
 	signed := make([]byte, 0, len(signedPrefix)+len(network)+len(raw)-signatureSize)
 	return append(append(append(signed, signedPrefix...), network[:]...), raw[signatureSize:]...)
 }
 
-// Supersedes reports whether r wins over another version with the same ID. It is a strict total
-// order, so merging by it gives one result in any order of arrival.
+// Supersedes reports whether r makes another version with the same ID needless. Of two profiles neither may, if each
+// has the newer of some field: see Merge.
 func (r *Record) Supersedes(other *Record) bool {
 	switch {
 	case r.Kind != other.Kind:
 		return r.Kind > other.Kind
-	case r.Version != other.Version:
-		return r.Version > other.Version
+	case r.Kind == Profile:
+		return r.Fields().Covers(other.Fields()) && compareProfiles(r, other) > 0
+	case r.tombstoneRank() != other.tombstoneRank():
+		return r.tombstoneRank() > other.tombstoneRank()
 	default:
 		return bytes.Compare(r.Sum[:], other.Sum[:]) > 0
 	}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"maps"
 	"slices"
@@ -49,6 +50,14 @@ func (s *scene) pageWithoutNewest() string {
 	return a.Next
 }
 
+// withholdBesideGap records a page of rain without its newest post, whose gap ends some time after that.
+func (s *scene) withholdBesideGap(after time.Duration) {
+	s.hide(s.rain[0])
+	a := &s.search("rain", 20, "").Answer
+	flag(a)
+	a.Shards[0].GapUntil = s.rain[0].Time.Add(after)
+}
+
 var byAnnOrBob = "from:" + keyOf("ann") + " from:" + keyOf("bob")
 
 // searchAs records a query whose answer is the posts with any of some words.
@@ -90,6 +99,8 @@ type plant struct {
 var postPlants = []plant{
 	{"nothing wrong", "", func(*scene) {}},
 	{"newest post withheld", SilentGap, func(s *scene) { s.hide(s.rain[0]); s.search("rain", 2, "") }},
+	{"post withheld in a gap", "", func(s *scene) { s.withholdBesideGap(0) }},
+	{"post withheld above a gap", SilentGap, func(s *scene) { s.withholdBesideGap(-time.Second) }},
 	{"oldest post withheld", SilentGap, func(s *scene) { s.hide(s.rain[4]); s.search("rain today", 20, "") }},
 	{"both sides of an OR", "", func(s *scene) {
 		s.publish("bob", "snow")
@@ -346,6 +357,14 @@ func (s *scene) seeThenRegress() *history.Lookup {
 	return s.lookUp(history.Lookup{Key: s.new.Key}, s.new)
 }
 
+// mergeBio shows bob with a bio from another version.
+func (s *scene) mergeBio(signer string) {
+	signed := []byte("spam")
+	s.new.Bio = string(signed)
+	s.new.Merged = []history.SignedVersion{{Signed: signed, Signature: ed25519.Sign(secretOf(signer), signed)}}
+	s.readProfile("bob")
+}
+
 var profilePlants = []plant{
 	{"profile goes back", WentBack, func(s *scene) { s.seeThenRegress() }},
 	{"goes back under a flag", WentBack, func(s *scene) { flag(&s.seeThenRegress().Answer) }},
@@ -382,7 +401,9 @@ var profilePlants = []plant{
 	{"wrong prefix", NotMatching, func(s *scene) { s.lookUp(history.Lookup{Query: "zed"}, s.new) }},
 	{"another's profile", NotMatching, func(s *scene) { s.lookUp(history.Lookup{Key: keyOf("eve")}, s.new) }},
 	{"altered username", Forged, func(s *scene) { s.new.Username = "robo"; s.readProfile("bob") }},
-	{"altered bio", NeverPublished, func(s *scene) { s.new.Bio = "spam"; s.readProfile("bob") }},
+	{"altered bio", Forged, func(s *scene) { s.new.Bio = "spam"; s.readProfile("bob") }},
+	{"a bio that nobody sent", NeverPublished, func(s *scene) { s.mergeBio("bob") }},
+	{"a bio that another key signed", Forged, func(s *scene) { s.mergeBio("eve") }},
 }
 
 func TestPlantedFaults(t *testing.T) {

@@ -43,7 +43,6 @@ const (
 	Appeal   uint8 = 32
 	Summon   uint8 = 33
 	Try      uint8 = 34
-	ReadBack uint8 = 35
 	Watch    uint8 = 36
 	Tip      uint8 = 37
 	Bring    uint8 = 38
@@ -60,6 +59,8 @@ const (
 	Ahead    uint8 = 70
 	Vote     uint8 = 80
 	Trends   uint8 = 96
+
+	Refounded uint8 = 170
 )
 
 // names does not compile if two methods share a code.
@@ -96,7 +97,6 @@ var names = [256]string{
 	Appeal:   "appeal",
 	Summon:   "summon",
 	Try:      "try",
-	ReadBack: "read back",
 	Watch:    "watch",
 	Tip:      "tip",
 	Bring:    "bring",
@@ -113,6 +113,8 @@ var names = [256]string{
 	Ahead:    "ahead",
 	Vote:     "vote",
 	Trends:   "trends",
+
+	Refounded: "refounded",
 }
 
 // Name returns a method's name, for reports.

@@ -42,9 +42,7 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, first func(store.Writ
 			if err := r.merge(w, &left[0], &m); err != nil {
 				return err
 			}
-			if tombstone, due := recalled(w, &left[0]); due {
-				left = append(left, tombstone)
-			}
+			left = append(left, recalled(w, &left[0])...)
 		}
 		if len(m.keys) > 0 {
 			logged = r.changes.begin(m.keys, bulk)
@@ -86,19 +84,17 @@ type merged struct {
 	owesCard  bool
 }
 
-// merge stores an entry, unless the store has it or a later version.
+// merge stores what an entry and the version in the store come to.
 func (r *Replica) merge(w store.Writer, e *shard.Entry, m *merged) error {
-	key, value := e.Encode()
+	key := e.Key()
 	wins, rival, err := against(w.Get(store.Postings, key[:]), e)
 	if err == nil && rival != nil {
-		var owed *duty
-		if owed, err = r.noteDisplaced(w, e, rival, wins); owed != nil {
-			m.displaced = append(m.displaced, owed)
-		}
+		e, err = r.meet(w, e, rival, m)
 	}
 	if err != nil || !wins {
 		return err
 	}
+	_, value := e.Encode()
 	if !m.bulk {
 		owed, err := r.oweCard(w, e)
 		if err != nil {
@@ -110,7 +106,7 @@ func (r *Replica) merge(w store.Writer, e *shard.Entry, m *merged) error {
 	return cmp.Or(w.Put(store.Postings, key[:], value), sieve.Forget(w, key))
 }
 
-// against compares an entry with the stored value under its key. rival is a different version stored there.
+// against reports whether an entry adds to the stored value under its key. rival is a different version stored there.
 func against(stored shard.Value, e *shard.Entry) (wins bool, rival *posting.Record, err error) {
 	if stored == nil || e.Record == nil || stored.Sum() == e.Record.Sum {
 		return stored == nil, nil, nil
@@ -121,7 +117,7 @@ func against(stored shard.Value, e *shard.Entry) (wins bool, rival *posting.Reco
 	if rival.Kind == posting.Claim && rival.Author != e.Record.Author {
 		return false, nil, nil // it would free the rival's slot. Copies differ until both lapse.
 	}
-	return e.Record.Supersedes(rival), rival, nil
+	return !rival.Supersedes(e.Record), rival, nil
 }
 
 func (r *Replica) noteKept(e *shard.Entry, bulk bool) {
@@ -145,10 +141,7 @@ func (r *Replica) drop(items []reconcile.Item) error {
 	err := r.Store.Update(func(w store.Writer) error {
 		for _, item := range items {
 			if stored := shard.Value(w.Get(store.Postings, item.Key[:])); stored != nil && stored.Sum() == item.Sum {
-				err := cmp.Or(
-					w.Delete(store.Postings, item.Key[:]), sieve.Forget(w, item.Key), forgetBackdated(w, item.Key),
-				)
-				if err != nil {
+				if err := cmp.Or(w.Delete(store.Postings, item.Key[:]), sieve.Forget(w, item.Key)); err != nil {
 					return err
 				}
 			}

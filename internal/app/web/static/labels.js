@@ -22,6 +22,7 @@ function replyLabels(parent) {
 
 /** The line below a post's text. @param {Post} post @returns {HTMLElement} */
 export function labelLine(post) {
+  if (isMuteList(post) && post.labels?.includes("has:withdrawn")) return element("p", { class: "below" }, "Withdrew a public list of muted keys.");
   if (isMuteList(post)) return element("p", { class: "below" }, "Part of a public list of muted keys.", followButton(post.author));
   const link = (name, query, label) => labelValue(post, name) && searchLink(query + labelValue(post, name), label, { class: name });
   const kind = labelValue(post, "has");
@@ -30,7 +31,7 @@ export function labelLine(post) {
     button("Reply", () => replyTo(post.text, replyLabels(post)), { class: "plain answer" }),
     searchLink(`reply:${post.id}`, "Replies", { class: "replies" }),
     link("reply", "post:", "In reply to"),
-    threadOf(post) && searchLink(`root:${threadOf(post)}`, "Thread", { class: "root" }),
+    threadOf(post) && searchLink(`root:${threadOf(post)} OR reply:${threadOf(post)}`, "Thread", { class: "root" }),
     labelValue(post, "root") !== labelValue(post, "reply") && link("root", "post:", "First post"),
     link("quote", "post:", "Quoted post"));
 }
