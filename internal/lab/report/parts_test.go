@@ -1,36 +1,12 @@
 package report
 
 import (
-	"math"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/lab/check"
 	"github.com/murmur-search/murmur/internal/lab/history"
-	"github.com/murmur-search/murmur/internal/lab/workload"
 )
-
-func TestTheEstimateWeighsRungsByTheirShares(t *testing.T) {
-	for slowFrom, wantP99 := range map[int]Number{100_000: 900, 300_000: 100} { // 1.4% and 0.35% of searches
-		answers := []check.Outcome{{Class: check.OneWord, Wait: 100 * ms}, {Class: check.People, Wait: 100 * ms}}
-		for _, s := range workload.Samples {
-			out := check.Outcome{Class: check.Class(s.Name), Wait: 100 * ms}
-			if s.Postings >= slowFrom {
-				out.Wait = 900 * ms
-			}
-			answers = append(answers, slices.Repeat([]check.Outcome{out}, 50)...)
-		}
-		rows := measureFullSize(answers)
-		if got := rows[len(rows)-1]; got.Name != estimate || got.P99 != wantP99 || math.Abs(float64(got.Weight-1)) > 1e-9 {
-			t.Errorf("slow from %d postings: %+v, want a p99 of %v", slowFrom, got, wantP99)
-		}
-		if rows := measureFullSize(answers[:200]); rows[len(rows)-1].Name == estimate {
-			t.Error("there is an estimate without the top rungs")
-		}
-	}
-}
 
 func TestAStuckPostCountsThoughItsPeerSleepsLater(t *testing.T) {
 	record, due := goodRun(), 16*time.Minute

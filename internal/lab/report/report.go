@@ -110,7 +110,7 @@ func Of(record *history.Record, result *check.Result) *Report {
 	}
 	r.Upload = measureUpload(record, r.Answers.Timed)
 	r.measureWaits()
-	r.FullSize = measureFullSize(result.Answers)
+	r.measureFullSize()
 	r.judgeTargets()
 	r.addNotes()
 	return r

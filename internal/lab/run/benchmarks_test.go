@@ -9,6 +9,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/check"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/report"
+	"github.com/murmur-search/murmur/internal/lab/scenario"
 )
 
 func mustJudge(t *testing.T, record *history.Record, names ...string) {
@@ -41,6 +42,42 @@ func TestPairsAreTimedApart(t *testing.T) {
 	t.Parallel()
 	s := small(t, "pairs", "for=5s", "warmup=10s", "settle=20s", "surges=common10 -5s 5s 2 4, common30 -5s 5s 8 4")
 	mustJudge(t, mustPass(t, s), "pair, 30th word: p99")
+}
+
+func TestEachPartOfTheTailIsCheckedAndWeighed(t *testing.T) {
+	t.Parallel()
+	var searches []report.SampledSearch
+	for _, part := range scenario.Parts {
+		record := mustPass(t, small(t, "tail-"+part, "peers=40", "nat=0%", "hostile=0%", "stalls=0%", "sleepers=0%",
+			"full-peers=2000", "full-past=100000", "long-list=500", "warmup=3s", "for=6s", "load=4"))
+		searches = append(searches, report.New(record).SampledSearches()...)
+	}
+	rows := report.PoolTail(searches).Rows()
+	if len(rows) != 6 {
+		t.Fatalf("some class is missing: %+v", rows)
+	}
+	for _, row := range rows {
+		if row.P50 < 50 || row.P50 > 400 || row.Kilobytes < 5 || row.OneRound < 0.3 {
+			t.Errorf("%+v", row)
+		}
+	}
+}
+
+func TestAnEmptyAnswerWaitsForSuggestions(t *testing.T) {
+	t.Parallel()
+	lookups := func(setting string) (most int) {
+		s := small(t, "calm", "peers=30", "for=10s", "idle=0s", "data=2", "words=4", "load=4", "audit=off", "cold=on",
+			setting)
+		for _, search := range mustPass(t, s).Searches {
+			if len(search.Answer.Results) == 0 {
+				most = max(most, search.Answer.Path.Lookups)
+			}
+		}
+		return most
+	}
+	if with, without := lookups("suggestions=on"), lookups("suggestions=off"); with < 2*without {
+		t.Errorf("an empty answer made up to %d lookups with suggestions, and %d without", with, without)
+	}
 }
 
 func TestABlackoutIsJudgedDuringAndAfter(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 // keptTraces is how many of a machine's slowest searches are sure to keep their calls: more than the trace lists.
 const keptTraces = 100
 
-// A sampled search keeps its calls if it takes over tracedSamples. Its replies may come until lateReplies after its end.
+// A sampled search keeps its calls if it takes over tracedSamples. Replies count for lateReplies after its end.
 const tracedSamples, lateReplies = 300 * time.Millisecond, time.Second
 
 // openLedger starts to count what the traffic costs, and record puts that in the history.

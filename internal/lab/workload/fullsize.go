@@ -16,21 +16,19 @@ type Sample struct {
 	Term string
 	// Postings is the length of a rung's list, and 0 for a pair.
 	Postings int
-	// Share is how many of the searches for words among 150 million posts it stands for.
-	Share float64
 }
 
-// Samples lists the ladder's rungs and the pairs. journal/decisions/lab-full-size.md derives their shares.
+// Samples lists the ladder's rungs and the pairs.
 var Samples = []Sample{
-	{"list of 1,000", "rung1000", 1_000, 0.0640},
-	{"list of 3,000", "rung3000", 3_000, 0.0538},
-	{"list of 10,000", "rung10000", 10_000, 0.0400},
-	{"list of 30,000", "rung30000", 30_000, 0.0254},
-	{"list of 100,000", "rung100000", 100_000, 0.0116},
-	{"list of 300,000", "rung300000", 300_000, 0.0034},
-	{"list of 1,000,000", "rung1000000", 1_000_000, 0.0005},
-	{"pair, 30th word", "common30", 0, 0.0286},
-	{"pair, 100th word", "common100", 0, 0.0250},
+	{"list of 1,000", "rung1000", 1_000},
+	{"list of 3,000", "rung3000", 3_000},
+	{"list of 10,000", "rung10000", 10_000},
+	{"list of 30,000", "rung30000", 30_000},
+	{"list of 100,000", "rung100000", 100_000},
+	{"list of 300,000", "rung300000", 300_000},
+	{"list of 1,000,000", "rung1000000", 1_000_000},
+	{"pair, 30th word", "common30", 0},
+	{"pair, 100th word", "common100", 0},
 }
 
 const (

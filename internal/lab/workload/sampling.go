@@ -123,7 +123,7 @@ func (w *Workload) samplePeople() {
 	weight := w.weight("people", float64(initials))
 	w.always(w.postRate(), (*generator).ordinaryPost)
 	w.always(w.fullRate(PostsPerSecond)*updatesPerPost/float64(initials), (*generator).updateProfile)
-	w.always(w.fullRate(SearchesPerSecond)*PeopleShare/float64(initials), func(g *generator, _ time.Duration) Request {
+	w.always(w.fullRate(SearchesPerSecond)*peopleShare/float64(initials), func(g *generator, _ time.Duration) Request {
 		return g.weighed(People, g.peopleQuery(g.r), weight)
 	})
 }
@@ -149,7 +149,7 @@ func (w *Workload) sampleRareWords(r *rand.Rand) (past []string) {
 			}
 		}
 	}
-	rate := w.fullRate(SearchesPerSecond) * (1 - PeopleShare) * float64(len(queries)) / float64(drawn)
+	rate := w.fullRate(SearchesPerSecond) * (1 - peopleShare) * float64(len(queries)) / float64(drawn)
 	weight := w.weight("rare words", rate/w.searchRate())
 	w.always(w.postRate(), (*generator).ordinaryPost)
 	if len(queries) > 0 {
@@ -166,7 +166,7 @@ func (w *Workload) postings(word int32) float64 {
 	return w.vocabulary.share(word) * float64(w.cfg.Sampling.Posts)
 }
 
-// matchShare is the share of its rarest word's posts that match a query at full size, if so many texts of the corpus do.
+// matchShare is the share of its rarest word's posts that match a query at full size, if seen of its texts do.
 // Among different posts, the one that the query came from says nothing. So the share is drawn from a gamma
 // distribution around what the others show. journal/decisions/lab-full-size.md checks that model.
 func (w *Workload) matchShare(r *rand.Rand, words []int32, seen int) float64 {

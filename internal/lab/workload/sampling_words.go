@@ -21,7 +21,7 @@ var strata = []struct{ upTo, words int }{
 const (
 	// lift is how much more often than by chance two sampled words are in one post.
 	lift = 2
-	// leastSearches a second are made for a sampled word, so that rarer ones give enough answers. No word is busy at that rate.
+	// leastSearches a second are made for a sampled word, so that a rare one gives enough answers. None is busy then.
 	leastSearches = 3
 	// mostBystanders bounds the searches a second that name a sampled word beside a rarer one.
 	mostBystanders = 120
@@ -106,7 +106,7 @@ func (s *wordSampler) chooseWords() {
 
 // addSearches draws the storm's searches at full size, and keeps those that name a sampled word.
 func (s *wordSampler) addSearches() {
-	v, rate := s.vocabulary, s.fullRate(SearchesPerSecond)*(1-PeopleShare)
+	v, rate := s.vocabulary, s.fullRate(SearchesPerSecond)*(1-peopleShare)
 	drawn := min(maxDrawn, int(rate*drawnSeconds))
 	alone, several := make([]int, len(strata)), make([]int, len(strata))
 	for range drawn {
