@@ -28,19 +28,26 @@ func madeUpRuns(t *testing.T) (runs []run) {
 			r.result.Answers = append(r.result.Answers, check.Outcome{Class: check.Class(s.Name), Wait: wait})
 		}
 		r.report = report.Of(&r.record, r.result)
+		if j.isTail() {
+			r.sampled = []report.SampledSearch{{Part: j.settings.Part, Class: check.OneWord, Weight: 1, Wait: 100}}
+		}
 		r.report.Upload = &report.Upload{}
 		runs = append(runs, r)
 	}
 	return runs
 }
 
-func TestAllRunsFitTheMachineAtOnce(t *testing.T) {
-	cores, memory := 0, 0
-	for _, r := range madeUpRuns(t) {
-		cores, memory = cores+r.cores, memory+r.memory
-	}
-	if cores > fullCores || memory > 112 {
-		t.Errorf("they take %d cores and %d GiB", cores, memory)
+func TestAllRunsFitTheMachineInTwoTurns(t *testing.T) {
+	for isTail, mostMemory := range map[bool]int{false: 112, true: 60} {
+		cores, memory := 0, 0
+		for _, r := range madeUpRuns(t) {
+			if r.isTail() == isTail {
+				cores, memory = cores+r.cores, memory+r.memory
+			}
+		}
+		if cores > fullCores || memory > mostMemory {
+			t.Errorf("one turn takes %d cores and %d GiB", cores, memory)
+		}
 	}
 }
 
@@ -58,7 +65,7 @@ func TestTwoCardsSideBySide(t *testing.T) {
 		t.Errorf("sound %v and %v, in %d characters: %v", good.Sound(), bad.Sound(), table.Len(), err)
 	}
 	for _, want := range []string{
-		"storm search p50/p99 ms 200/300 200/300 STARVED", "estimate, 150M posts 100/100 0.0% 100/100 0.0% crowd",
+		"storm search p50/p99 ms 200/300 200/300 STARVED", "tail, one word 100/100 0.0% 0 100/100 0.0% 0",
 		"- DID NOT FINISH",
 	} {
 		if !strings.Contains(strings.Join(strings.Fields(table.String()), " "), want) {
