@@ -1,5 +1,7 @@
 # Measuring what a small network hides
 
+The estimate that this entry weighs has been replaced by [a benchmark](lab-tail.md). The ladder stays, and so does the model of matches.
+
 **Problem.** No run had lists as long as those of 150 million posts. On a ladder of long lists, every search through a million postings was flagged at 4aacf34, and 65% of those through 300,000.
 The storm's p99 showed none of it.
 

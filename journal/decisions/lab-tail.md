@@ -1,0 +1,46 @@
+# A benchmark of the slowest searches, on one machine
+
+**Problem.** On 400,000 peers the p99 was 578 ms, and on 4,200 it is 302. [Its causes](../measurements/climbing-to-full-size.md#every-size-with-one-commit) exist only at full size, where a run costs 240 core-hours.
+A new layout of big terms needs dozens of runs. [The manual](../../docs/verify/tail.md) has the method that was chosen, and its figures.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The ladder and the pairs, weighed into one estimate | It gave 136 / 451 ms. It has no people, no tag, and no load on the lists that it reads. The estimate is removed, and the two scenarios stay. |
+| One storm of 10,000 peers on real sockets, with sampled words, names and the tag's whole crowd | Not run. That crowd needs 7,800 relays, so every holder of everything else would be one, against 4% at full size. Each holder would also keep its own copy of the past. |
+| The tag's 12,000 lookups a second, of which an eighth go on to relays | It takes a hook in the reader, which ties the lab to today's relays. |
+| The storm with 40 words merged into one, on a 40th of the peers | Every word then has its true rate, and no weights are needed. But it is in 40 times its share of the posts, so no search is deep, and the commonest hundred become two or three. **Used for names,** where none of that matters much. |
+| Sampled words with their real partners in queries | A partner that is not sampled has a short list, so the reader takes it for the rarest and is done at once. Partners must be sampled words too. |
+| **Four parts in virtual time, pooled by weight** | Chosen. Each has only its own load, they run side by side, and a developer can run one. |
+
+The tag's part rests on a similarity. A table has 4√N members, a term 3√N contacts, and a reader 2√N. With a crowd in proportion to √N too, a contact sees as many lookups as at full size, a relay serves as many readers,
+the tree is as many tables wide, and a reader knows as many relays. What differs is the tree's depth, the number of lanes, and how often each reader searches.
+
+## What it costs
+
+A storm in virtual time takes 10 ms of CPU a second for each peer, and about 200 µs a packet. Its profile is flat. Hostile callers send a third of the packets.
+Recovery and the audit took a third of a short run, so the parts have none. A loaded posting costs about 0.1 ms, since each of its ten holders goes through it twice as it starts. That is why lists end at 200,000.
+
+The parts keep only half of 32 cores busy. `people` is the last to end though it is cheap: a holder ranks a shard for some 20 ms, and virtual time waits for it.
+
+## Against the run of 400,000
+
+We asked for the p50 within a tenth, and each p99 and the bytes within a quarter. The peer of f43f7a9a ran under this lab, whose patch applies to it. **Most p99s miss,** and no constant was changed to make them fit.
+
+| Over 400 ms, of all searches | 400,000 peers (of about 1.7 million) | Here |
+|---|--:|--:|
+| Words that took two rounds or more | 1.3% | 3.1% |
+| People | 0.41% | 0.23% |
+| The hot tag | 0.26% | 0.06% |
+
+**Words are too harsh.** Their 130 or so lanes, 256 gates and all contacts share 1,700 awake members, where at full size one member in 17 holds a lane.
+Even words with 3 posts a second had 4% of their answers flagged, against 0.3% in the part for rare words, so we take it that their holders were swamped by other terms.
+
+**The tag is too kind,** at 324 ms against 466. These are guesses. A reader here searches four times as often as at full size and has a tenth of the contacts, so it nearly always has the rumour, and knows which relays are away.
+The first seconds also hit the home with a tenth of the crowd. A run with `crowd=100%` would test the last.
+
+**People are too kind,** at 656 ms against 1,091, which is near the 606 of 100,000 peers. Merging 16 names takes a quarter off the commonest, and three seeds have only three of its initials.
+At full size a few of those holders are also contacts or lanes of busy words. Neither was tested.
+
+Not done: five seeds, and the check that it finds 51235a6d worse.
