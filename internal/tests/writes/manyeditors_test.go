@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -148,7 +149,7 @@ func (e *editing) answer(peer *Peer, held api.PendingWrite) {
 			return
 		}
 	}
-	if _, err := peer.Cancel(e.Ctx, held.ID); err != nil {
+	if _, err := peer.Cancel(e.Ctx, held.ID); err != nil && !strings.Contains(err.Error(), "had gone out") {
 		return // it has just ended, or a later one carries it
 	}
 	values := [3]string{held.Profile.Username, held.Profile.DisplayName, held.Profile.Bio}
@@ -212,7 +213,7 @@ func TestDevicesAndAnAppEndAlikeWithNoEditLost(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			InWorld(t, 6, 1000, func(t *testing.T, w *World) {
 				key := newOwnKey()
-				e := &editing{World: w, rng: rand.New(rand.NewPCG(seed, w.Rand.Uint64())), key: key.hex}
+				e := &editing{World: w, rng: rand.New(rand.NewPCG(seed, rand.Uint64())), key: key.hex}
 				for range 5 {
 					e.peers = append(e.peers, w.Phone())
 				}
