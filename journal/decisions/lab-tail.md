@@ -40,7 +40,7 @@ Even words with 3 posts a second had 4% of their answers flagged, against 0.3% i
 **The tag is too kind,** at 324 ms against 466. These are guesses. A reader here searches four times as often as at full size and has a tenth of the contacts, so it nearly always has the rumour, and knows which relays are away.
 The first seconds also hit the home with a tenth of the crowd. A run with `crowd=100%` would test the last.
 
-**People are too kind,** at 656 ms against 1,091, which is near the 606 of 100,000 peers. Merging 16 names takes a quarter off the commonest, and three seeds have only three of its initials.
+**People are too kind,** at 656 ms against 1,091, which is near the 606 of 100,000 peers. Merging 16 names takes a quarter off the commonest, and three seeds have only three of the 16 initials.
 At full size a few of those holders are also contacts or lanes of busy words. Neither was tested.
 
 Not done: five seeds, and the check that it finds 51235a6d worse.
