@@ -38,7 +38,8 @@ func CurrentIn(tx store.Reader, id posting.ID) posting.ID {
 
 // Current is CurrentIn outside a transaction.
 func (p *Publisher) Current(id posting.ID) posting.ID {
-	return store.Peek(p.Store, func(tx store.Reader) posting.ID { return CurrentIn(tx, id) })
+	current := store.Peek(p.Store, func(tx store.Reader) posting.ID { return CurrentIn(tx, id) })
+	return cmp.Or(current, id) // a closed store gives zero
 }
 
 // isAhead reports whether a record is a post whose date has yet to come.
