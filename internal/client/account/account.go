@@ -5,6 +5,7 @@ package account
 import (
 	"context"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/async"
@@ -42,6 +43,8 @@ type Account struct {
 	muted       mutedKeys
 	listReads   listReads
 	listChanges listChanges
+	// withdrawals has the IDs of those that are waiting to be cleared up after.
+	withdrawals sync.Map
 
 	// chores read followed lists and bring old data up to date, until ctx ends.
 	chores async.Group

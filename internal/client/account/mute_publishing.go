@@ -25,6 +25,7 @@ var (
 	errChangeStopped = api.Errorf(api.ErrConflict,
 		"this change of the list has been stopped, by a later one or by a restart of the peer")
 	errListWithdrawn = api.Errorf(api.ErrConflict, "the list has been withdrawn since this change began")
+	errJustPurged    = api.Errorf(api.ErrUnavailable, "the identity's posts have only just been purged; try again")
 	errListWaits     = api.Errorf(api.ErrUnavailable,
 		"this change must wait for the list's pending writes; repeat it once they are saved, and confirm any that is held")
 	errEntryNeeded = api.Errorf(api.ErrConflict,
@@ -114,7 +115,7 @@ func (a *Account) beginListChange(ctx context.Context, as string, public bool) (
 		owner = made.Key()
 	}
 	c.ID, c.Key, c.Public = rand.Text(), owner.String(), public
-	c.ownSet = ownSet{owner: owner, label: api.MuteListLabel, written: map[posting.ID]*posting.Record{}}
+	c.ownSet = ownSet{owner: owner, label: api.MuteListLabel, written: map[posting.ID]*ownWrite{}}
 	done, err := a.takeListTurn(ctx, owner)
 	if err != nil {
 		return nil, err
@@ -171,9 +172,11 @@ func (a *Account) writeInChange(
 			return outcome, api.Errorf(api.ErrInvalid, "this write is no part of that change of a list")
 		case record.Kind == posting.Tombstone:
 			if outcome.State, err = a.publisher.Delete(whole, record); err == nil {
-				c.written[record.ID] = nil
+				c.written[record.ID] = &ownWrite{}
 			}
 			return outcome, err
+		case len(record.Payload) > len(c.owner) && a.publisher.EpochAt(c.owner, keyset.EntryTime(record.ID.Time())) > 0:
+			return outcome, errJustPurged // that purge would take the pack's entries
 		default:
 			origin.Imported = c.Public // so that a long list leaves the member some of the rate
 			receipt, err := a.post(whole, record, origin)
@@ -181,8 +184,9 @@ func (a *Account) writeInChange(
 				return outcome, err
 			}
 			if c.Posted(a.setRecord(record)); receipt.State != api.Deleted {
-				c.written[record.ID] = record
+				c.written[record.ID] = &ownWrite{post: record}
 			}
+			a.watchWithdrawal(record)
 			return api.Outcome{State: receipt.State, Post: &receipt}, nil
 		}
 	})
@@ -192,7 +196,7 @@ func (a *Account) writeInChange(
 func (a *Account) nextListWrites(ctx context.Context, id string) (api.MuteListReceipt, error) {
 	for began := time.Now(); ; {
 		receipt, err := inListChange(ctx, a, id, func(c *listChange) (api.MuteListReceipt, error) { return a.plan(ctx, c) })
-		if !errors.Is(err, errListWaits) || time.Since(began) > api.PurgeSettles || !async.Sleep(ctx, time.Second) {
+		if !errors.Is(err, errListWaits) || time.Since(began) > showsWithin || !async.Sleep(ctx, time.Second) {
 			return receipt, Explained(err)
 		}
 	}
@@ -264,7 +268,7 @@ func (a *Account) noteDelisted(c *listChange) {
 
 // isNeededEntry reports whether a pending write is an entry of a pack. To cancel that would take its key off the list.
 func isNeededEntry(w api.PendingWrite) bool {
-	return w.Kind == api.PostWrite && w.Held != api.ByPurge && keyset.Record{Labels: w.Labels}.IsUnpacked()
+	return w.Kind == api.PostWrite && w.Held != api.ByLoss && keyset.Record{Labels: w.Labels}.IsUnpacked()
 }
 
 // beforeCancel refuses to cancel a needed entry. If a delete is cancelled, a list may keep keys that were noted as

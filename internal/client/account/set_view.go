@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/client/search"
@@ -19,19 +20,22 @@ type ownSet struct {
 	label string
 	// read has the network's records by ID, as of the current change's last read. It is nil before the first.
 	read map[string]keyset.Record
-	// written are this peer's writes that no read has agreed with yet, since a search may lag by 10 s. A delete is nil.
-	written map[posting.ID]*posting.Record
+	// written are this peer's writes that a read may still lack.
+	written map[posting.ID]*ownWrite
+}
+
+// showsWithin is how long after it is saved a search may lack a write.
+const showsWithin = 10 * time.Second
+
+type ownWrite struct {
+	// post is nil if the record is deleted.
+	post *posting.Record
+	// settled is when the write was first found to have left the outbox.
+	settled time.Time
 }
 
 func (a *Account) searchSet(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
 	return a.reader.Posts(ctx, request, search.Me{Hides: a.Hides(request)})
-}
-
-// isWithdrawn reports whether the network has a withdrawal that voids a set record.
-func (a *Account) isWithdrawn(ctx context.Context, post *posting.Record) (bool, error) {
-	labels := posting.SetOf(post.Text, post.Labels) + " " + keyset.WithdrawalLabel
-	withdrawals, err := api.ReadSet(ctx, a.searchSet, post.Author.String(), labels, math.MaxInt)
-	return keyset.Record{Labels: post.Labels}.Epoch() < withdrawals.Epoch(), err
 }
 
 // view returns the set with this peer's pending writes applied, and whether it has any. If the network is lost in the
@@ -45,9 +49,9 @@ func (a *Account) view(ctx context.Context, s *ownSet) (_ keyset.Set, pending bo
 	err = a.refresh(ctx, s, outbox)
 	records := map[string]keyset.Record{}
 	maps.Copy(records, s.read)
-	for id, post := range s.written {
-		if delete(records, id.String()); post != nil {
-			records[id.String()] = a.setRecord(post)
+	for id, w := range s.written {
+		if delete(records, id.String()); w.post != nil {
+			records[id.String()] = a.setRecord(w.post)
 		}
 	}
 	for _, w := range outbox {
@@ -71,35 +75,58 @@ func (a *Account) view(ctx context.Context, s *ownSet) (_ keyset.Set, pending bo
 	return slices.SortedFunc(maps.Values(records), byID), pending, nil
 }
 
-// refresh reads the set. Where that disagrees with a write of this peer, the author's shard is asked for the ID.
+// refresh reads the set, and forgets the writes that the read must reflect.
 func (a *Account) refresh(ctx context.Context, s *ownSet, outbox []api.PendingWrite) error {
+	began := time.Now()
 	set, err := api.ReadSet(ctx, a.searchSet, s.owner.String(), s.label, math.MaxInt)
 	if err != nil {
 		return err
 	}
 	s.read = map[string]keyset.Record{}
 	for _, r := range set {
-		s.read[r.ID] = r
+		if !a.isPurged(s.owner, r.ID) {
+			s.read[r.ID] = r
+		}
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(s.written), posting.ID.Compare) {
-		_, shows := s.read[id.String()]
-		if slices.ContainsFunc(outbox, func(w api.PendingWrite) bool { return strings.HasPrefix(w.ID, id.String()) }) {
+		w, name := s.written[id], id.String()
+		if slices.ContainsFunc(outbox, func(pending api.PendingWrite) bool { return strings.HasPrefix(pending.ID, name) }) {
 			continue
 		}
-		if shows != (s.written[id] != nil) {
-			found, sure := a.findPost(ctx, s.owner, id)
-			if !sure {
-				return api.ErrSetUnread
-			}
-			if s.written[id] = nil; found != nil && found.Kind == posting.Post {
-				s.written[id] = found
-			}
+		if w.settled.IsZero() {
+			w.settled = began
 		}
-		if shows == (s.written[id] != nil) {
+		if _, shows := s.read[name]; began.Sub(w.settled) > showsWithin {
 			delete(s.written, id)
+		} else if shows != (w.post != nil) {
+			w.post = a.whatBecameOf(ctx, s.owner, id, w.post)
 		}
 	}
 	return nil
+}
+
+// whatBecameOf tells a read that lags from a write that has been cancelled, or undone by another device.
+func (a *Account) whatBecameOf(
+	ctx context.Context, author posting.Key, id posting.ID, was *posting.Record,
+) *posting.Record {
+	found, sure := a.findPost(ctx, author, id)
+	receipt, _ := a.publisher.Receipt(id) // another device's post has none
+	isDue := a.clock.Now().Sub(id.Time()) > showsWithin
+	switch {
+	case a.isPurged(author, id.String()):
+		return nil
+	case found != nil && found.Kind == posting.Post:
+		return found
+	case found != nil, receipt.State == api.Deleted, sure && isDue:
+		return nil
+	}
+	return was
+}
+
+// isPurged reports whether this peer has heard of a purge that deletes a record.
+func (a *Account) isPurged(author posting.Key, encodedID string) bool {
+	id, _ := posting.ParseID(encodedID) // a read has given it
+	return id.Epoch() < a.publisher.EpochAt(author, id.Time())
 }
 
 func (a *Account) setRecord(post *posting.Record) keyset.Record {

@@ -66,7 +66,7 @@ func (c *Change) Size(s Set) int {
 // Posted takes in that a record is saved or pending, or has met its tombstone.
 func (c *Change) Posted(r Record) {
 	switch keys := r.Keys(); {
-	case r.isWithdrawal() && c.withdraws:
+	case r.IsWithdrawal() && c.withdraws:
 		c.withdraws, c.withdrew = false, true
 	case r.IsUnpacked() && c.unpacked != nil:
 		c.unpacked[r.tag()] = true
@@ -80,13 +80,13 @@ func (c *Change) Next(s Set) (Step, error) {
 	if c.withdraws || c.withdrew {
 		return c.nextOfWithdrawal(s), nil
 	}
-	if slices.ContainsFunc(s, func(r Record) bool { return r.Pending && r.isWithdrawal() }) {
+	if slices.ContainsFunc(s, func(r Record) bool { return r.Pending && r.IsWithdrawal() }) {
 		return Step{Waits: true}, nil // other devices could not withdraw an epoch that they cannot see
 	}
 	if !c.begun {
 		c.begun, c.epoch = true, s.Epoch()
 	}
-	step := Step{Deletes: s.before(s.Epoch())}
+	step := Step{Deletes: s.Void()}
 	if s.Epoch() > c.epoch {
 		if len(step.Deletes) == 0 {
 			return step, ErrWithdrawn
@@ -112,11 +112,14 @@ func (c *Change) nextOfWithdrawal(s Set) Step {
 	return step
 }
 
+// Void returns the IDs of the records that a saved withdrawal has ended, unless they are being deleted.
+func (s Set) Void() []string { return s.before(s.Epoch()) }
+
 // before returns the IDs of the records of earlier epochs. The latest saved withdrawal stays until another is saved.
 func (s Set) before(epoch uint64) (ids []string) {
 	current := s.Epoch()
 	for _, r := range s {
-		if r.Epoch() < epoch && !r.Deleting && (!r.isWithdrawal() || r.Epoch() < current) {
+		if r.Epoch() < epoch && !r.Deleting && (!r.IsWithdrawal() || r.Epoch() < current) {
 			ids = append(ids, r.ID)
 		}
 	}

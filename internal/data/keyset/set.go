@@ -69,7 +69,8 @@ func (r Record) IsUnpacked() bool { return r.tag() != "" }
 // tag is the label that identifies an unpacked entry, or "".
 func (r Record) tag() string { return r.label(posting.UnpackedPrefix) }
 
-func (r Record) isWithdrawal() bool { return slices.Contains(r.Labels, WithdrawalLabel) }
+// IsWithdrawal reports whether the record begins an epoch.
+func (r Record) IsWithdrawal() bool { return slices.Contains(r.Labels, WithdrawalLabel) }
 
 func (r Record) label(prefix string) string {
 	for _, label := range r.Labels {
@@ -92,8 +93,11 @@ func newRecord(set string, epoch uint64, keys []posting.Key, labels ...string) R
 	return r
 }
 
-// unpack returns the entries that a saved record stands for, if it is a pack. They are dated just before it, since
-// readers go from new to old: one who comes too late for the pack has its entries still to read.
+// EntryTime returns the date of a pack's entries. It is just before the pack's, since readers go from new to old: one
+// who comes too late for the pack has its entries still to read.
+func EntryTime(pack time.Time) time.Time { return time.UnixMilli(max(pack.UnixMilli()-1, 0)).UTC() }
+
+// unpack returns the entries that a saved record stands for, if it is a pack.
 func (r Record) unpack(set string) (entries []Record) {
 	keys := r.Keys()
 	if len(keys) == 1 {
@@ -103,7 +107,7 @@ func (r Record) unpack(set string) (entries []Record) {
 	for _, key := range keys {
 		sum := sha256.Sum256(slices.Concat(key[:], dateAndSalt))
 		entry := newRecord(set, r.Epoch(), []posting.Key{key}, posting.UnpackedPrefix+hex.EncodeToString(sum[:12]))
-		entry.Time = time.UnixMilli(max(r.Time.UnixMilli()-1, 0)).UTC()
+		entry.Time = EntryTime(r.Time)
 		entries = append(entries, entry)
 	}
 	return entries
@@ -115,7 +119,7 @@ type Set []Record
 // Epoch returns that of the latest saved withdrawal, or 0.
 func (s Set) Epoch() (epoch uint64) {
 	for _, r := range s {
-		if r.isWithdrawal() && !r.Pending {
+		if r.IsWithdrawal() && !r.Pending {
 			epoch = max(epoch, r.Epoch())
 		}
 	}

@@ -11,8 +11,8 @@ import (
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
-// The withdrawal voids the laptop's record when it arrives, and nothing is running then that could delete that.
-func TestKnownBugAPendingWithdrawalLeavesLaterRecordsReadable(t *testing.T) {
+// The withdrawal voids the laptop's record when it arrives, and no peer can sign its delete.
+func TestKnownBugAnAppsPendingWithdrawalLeavesLaterRecordsReadable(t *testing.T) {
 	InWorld(t, 6, 100, func(t *testing.T, w *World) {
 		cutOff := cutOffAtTheGate(w)
 		phone, laptop := w.Phone(), App(w.Phone())

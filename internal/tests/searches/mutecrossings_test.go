@@ -2,6 +2,7 @@ package searches_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/data/keyset"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
@@ -338,5 +340,65 @@ func TestALongListLeavesItsMemberSomeOfTheRate(t *testing.T) {
 				Must(warden.Publish(w.Ctx, api.Draft{Text: "tide"}))
 			}
 		}
+	})
+}
+
+func TestAPendingWithdrawalDeletesWhatWasPublishedMeanwhile(t *testing.T) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+		cutOff, phone := cutOffAtTheGate(w), w.Phone()
+		laptop := w.LaptopOf(phone)
+		cutOff.Store(phone)
+		Must(0, withdraw(w, phone))
+		cutOff.Store(nil)
+		publishAs(w, laptop, true, 0)
+		w.RestartOffline(phone, 0)
+		Offline(phone, false)
+		w.Drain(phone)
+		time.Sleep(time.Minute)
+		expectPublic(w, laptop)
+	})
+}
+
+// The replicas' pages lack the newest records here, as a hot shard's may.
+func TestAnUnmuteTakesOffAKeyThatSearchesDoNotShowYet(t *testing.T) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+		var lags atomic.Bool
+		w.InterceptAll(func(_ uint8, _ string, _ peerid.ID, _ any, next func() (any, error)) (any, error) {
+			reply, err := next()
+			if page, ok := reply.(wire.Reply[wire.Page]); ok && lags.Load() {
+				page.Body.Records, page.Body.Refs = nil, nil
+				return page, err
+			}
+			return reply, err
+		})
+		phone := w.Phone()
+		publishAs(w, phone, true, 0, 1)
+		lags.Store(true)
+		publishAs(w, phone, false, 0)
+		lags.Store(false)
+		expectPublic(w, phone, pest(1))
+	})
+}
+
+// The app has the pack's entries to sign when the purge comes.
+func TestAnUnmuteThatCrossesAPurgeListsNoKeyAgain(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		app := App(phone)
+		mutePests(w, app, keyset.PackSize)
+		publishAs(w, app, true)
+		Must(0, app.SetMuted(w.Ctx, pest(0), false))
+		change := Must(app.BeginMuteListChange(w.Ctx, "", true))
+		entry := Must(phone.MakeMuteListChange(w.Ctx, change)).Writes[1]
+		w.Purge(app, api.Purge{All: true})
+		signed := Must(phone.Prepare(w.Ctx, entry))
+		for _, message := range signed.Messages {
+			signed.Signatures = append(signed.Signatures, ed25519.Sign(AppSecret, message))
+		}
+		signed.MuteListChange = change.ID
+		if _, err := phone.Submit(w.Ctx, signed); !errors.Is(err, api.ErrConflict) {
+			t.Errorf("the entry meets %v", err)
+		}
+		expectPublic(w, app)
 	})
 }
