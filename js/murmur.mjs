@@ -123,15 +123,15 @@ async function requestJSON(url, init) {
 
 /**
  * Repeats a request of the module's own while the gateway asks for a short wait.
- * @type {<T>(ask: () => Promise<T>) => Promise<T>}
+ * @type {<T>(ask: () => Promise<T>, patienceMs?: number) => Promise<T>}
  */
-async function withinTheRate(ask) {
+export async function withinTheRate(ask, patienceMs = silenceMs) {
   for (let waited = 0; ; ) {
     try {
       return await ask();
     } catch (error) {
       const wait = error instanceof MurmurError && error.retryAfter ? Math.max(error.retryAfter, 1) * 1000 : Infinity;
-      if (!((waited += wait) <= silenceMs)) throw error;
+      if (!((waited += wait) <= patienceMs)) throw error;
       await new Promise((resolve) => setTimeout(resolve, wait));
     }
   }

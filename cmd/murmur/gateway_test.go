@@ -40,12 +40,20 @@ func newGateway(t *testing.T) (host user, gateway *httpapi.Client) {
 
 func TestTheJavaScriptModuleUsesAGatewayAndCatchesItsLies(t *testing.T) {
 	t.Parallel()
+	needNode(t)
+	_, gateway := newGateway(t)
+	_, second := newGateway(t)
+	runInNode(t, "murmur.test.mjs", gateway, second)
+}
+
+func needNode(t *testing.T) {
 	if _, err := exec.LookPath("node"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("needs Node.js")
 	}
-	_, gateway := newGateway(t)
-	_, second := newGateway(t)
-	node := exec.CommandContext(t.Context(), "node", "../../js/murmur.test.mjs")
+}
+
+func runInNode(t *testing.T, file string, gateway, second *httpapi.Client) {
+	node := exec.CommandContext(t.Context(), "node", "../../js/"+file)
 	node.Env = append(os.Environ(), "MURMUR_GATEWAY=http://"+gateway.Address(),
 		"MURMUR_SECOND_GATEWAY=http://"+second.Address())
 	if output, err := node.CombinedOutput(); err != nil {

@@ -1,0 +1,63 @@
+// Runs against the gateway in $MURMUR_GATEWAY, which cmd/murmur's tests start.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { connect, newKeys, withinTheRate } from "./murmur.mjs";
+import { mutesOf, publishMutes, withdrawMutes } from "./mutes.mjs";
+import { KeySet } from "./sets.mjs";
+
+const url = String(process.env.MURMUR_GATEWAY);
+const keys = Array.from({ length: 18 }, (_, i) => String(i + 10).padStart(64, "0"));
+
+test("a list is published, changed and withdrawn", async () => {
+  const [warden, reader] = [await connect(url, { keys: await newKeys() }), await connect(url)];
+  const by = String(warden.key);
+  /** @type {(query: string) => Promise<number>} */
+  const count = async (query) => (await withinTheRate(() => reader.search(query, { suggest: false }))).results.length;
+  assert.deepEqual(await publishMutes(warden, { muted: keys }), { listed: 18 });
+  assert.deepEqual([await mutesOf(reader, by), await count(`has:mutes from:${by}`)], [keys, 3]);
+  assert.deepEqual(await publishMutes(warden, { unmuted: [keys[0], keys[17]] }), { listed: 16 });
+  assert.deepEqual([await mutesOf(reader, by), await count(`has:mutes from:${by}`)], [keys.slice(1, 17), 16]);
+  assert.equal(await count(`from:${by}`), 0);
+  await withdrawMutes(warden);
+  await publishMutes(warden, { muted: [keys[0]] });
+  assert.deepEqual([await mutesOf(reader, by), await count(`has:mutes from:${by}`)], [[keys[0]], 2]);
+});
+
+test("bad input is refused", async () => {
+  const [warden, reader] = [await connect(url, { keys: await newKeys() }), await connect(url)];
+  const tooMany = Array.from({ length: 4097 }, (_, i) => String(i).padStart(64, "0"));
+  for (const change of [{ muted: ["x"] }, { muted: keys[0] }, { muted: keys, unmuted: keys }, { muted: tooMany }]) {
+    await assert.rejects(publishMutes(warden, /** @type {any} */ (change)), { code: "invalid" });
+  }
+  await assert.rejects(mutesOf(reader, "me"), { code: "invalid" });
+  await assert.rejects(withdrawMutes(reader), { code: "invalid" });
+});
+
+/** @type {(posts: any[], drafts: object[]) => KeySet} */
+const setOf = (posts, drafts) =>
+  new KeySet(
+    {
+      find: async () => [...posts],
+      post: async (draft) => String(drafts.push(JSON.parse(JSON.stringify(draft)))),
+      delete: async () => {},
+    },
+    "has:mutes",
+  );
+
+test("a pack stands for the entries that a peer makes of it", async () => {
+  const sample = new URL("../internal/data/keyset/testdata/pack.json", import.meta.url);
+  const { pack, entries } = JSON.parse(readFileSync(sample, "utf8"));
+  /** @type {object[]} */
+  const drafts = [];
+  await setOf([pack], drafts).update([], ["01".padEnd(64, "0")]);
+  assert.deepEqual(drafts, entries);
+});
+
+test("a withdrawal ends a change that is under way", async () => {
+  /** @type {object[][]} */
+  const [posts, drafts] = [[], []];
+  const change = setOf(posts, drafts).update(keys, []);
+  posts.push({ labels: ["has:mutes", "has:epoch-1", "has:withdrawn"], payload: "" });
+  assert.deepEqual([await change, drafts.length], [null, 1]);
+});

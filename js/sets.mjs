@@ -1,0 +1,130 @@
+// Reads and changes an author's public set of keys, such as a list of mutes. docs/design/sets.md has the rules.
+import { base64Of, bytesOf, hexOf } from "./records.mjs";
+
+/** @typedef {{id: string, time: string, text: string, labels: string[], payload: string, signed: string}} Post */
+/** @typedef {{labels: string[], payload?: string, time?: Date}} Draft */
+/**
+ * @typedef {object} Store one author's posts. Each write resolves once it is saved.
+ * @property {(labels: string) => Promise<Post[]>} find gives all that have these labels
+ * @property {(draft: Draft) => Promise<string>} post gives the id
+ * @property {(id: string) => Promise<unknown>} delete
+ */
+
+const withdrawalLabel = "has:withdrawn";
+const packSize = 16;
+
+/** @type {(post: Post) => string[]} */
+const keysOf = ({ payload }) => hexOf(bytesOf(payload)).match(/.{64}/g) ?? [];
+
+/** @type {(keys: string[]) => Uint8Array} */
+const bytesOfKeys = (keys) => Uint8Array.from(keys.join("").match(/../g) ?? [], (pair) => parseInt(pair, 16));
+
+/** @type {(post: Post) => number} */
+function epochOf({ labels }) {
+  const digits = labels.find((label) => label.startsWith("has:epoch-"))?.match(/^has:epoch-(\d+)$/)?.[1];
+  return Math.min(Number(digits ?? 0), 2 ** 32 - 1);
+}
+
+/** @type {(post: Post) => boolean} */
+const isWithdrawal = ({ labels }) => labels.includes(withdrawalLabel);
+
+/** @type {(posts: Post[]) => number} */
+const currentEpoch = (posts) => Math.max(0, ...posts.filter(isWithdrawal).map(epochOf));
+
+/** @type {(posts: Post[]) => Post[]} */
+function current(posts) {
+  const epoch = currentEpoch(posts);
+  return posts.filter((post) => epochOf(post) >= epoch);
+}
+
+export class KeySet {
+  #store;
+  #label;
+
+  /**
+   * @param {Store} store
+   * @param {string} label
+   */
+  constructor(store, label) {
+    this.#store = store;
+    this.#label = label;
+  }
+
+  /** Returns the members, sorted. */
+  async keys() {
+    return [...new Set(current(await this.#read()).flatMap(keysOf))].sort();
+  }
+
+  /**
+   * Returns the number of members afterwards, or null if the set has been withdrawn meanwhile.
+   * @param {string[]} add
+   * @param {string[]} remove
+   */
+  async update(add, remove) {
+    const posts = await this.#read();
+    const [epoch, live] = [currentEpoch(posts), current(posts)];
+    const members = new Set(live.flatMap(keysOf));
+    const isWithdrawn = async () => currentEpoch(await this.#read(withdrawalLabel)) > epoch;
+    const unwanted = live.filter((post) => keysOf(post).some((key) => remove.includes(key)));
+    const entries = new Set(unwanted.filter((post) => keysOf(post).length === 1).map(({ id }) => id));
+    for (const pack of unwanted.filter((post) => keysOf(post).length > 1)) {
+      for (const key of keysOf(pack)) {
+        const id = await this.#unpack(pack, key, live);
+        if (remove.includes(key)) entries.add(id);
+        if (await isWithdrawn()) return this.#deleteVoid().then(() => null);
+      }
+      await this.#store.delete(pack.id);
+    }
+    for (const id of entries) await this.#store.delete(id);
+    for (const rest = [...new Set(add)].filter((key) => !members.has(key)); rest.length > 0; ) {
+      await this.#store.post(this.#draft(epoch, rest.splice(0, rest.length >= packSize ? packSize : 1)));
+      if (await isWithdrawn()) return this.#deleteVoid().then(() => null);
+    }
+    if (live.length < posts.length) await this.#deleteVoid();
+    return [...new Set([...members, ...add])].filter((key) => !remove.includes(key)).length;
+  }
+
+  /** Empties the set, and voids what other devices have yet to send. */
+  async withdraw() {
+    const epoch = Math.max(0, ...(await this.#read()).map(epochOf)) + 1;
+    await this.#store.post(this.#draft(epoch, [], withdrawalLabel));
+    await this.#deleteVoid(epoch);
+  }
+
+  async #read(narrower = "") {
+    const posts = await this.#store.find(`${this.#label} ${narrower}`);
+    return posts.filter(({ text, labels }) => !text && labels.every((label) => label.startsWith("has:")));
+  }
+
+  /** @param {number} [saved] the epoch of a withdrawal that a search need not show yet */
+  async #deleteVoid(saved = 0) {
+    const posts = await this.#read();
+    const epoch = Math.max(saved, currentEpoch(posts));
+    for (const post of posts) if (epochOf(post) < epoch) await this.#store.delete(post.id);
+  }
+
+  /**
+   * @param {number} epoch
+   * @param {string[]} keys
+   * @param {string[]} labels
+   * @returns {Draft}
+   */
+  #draft(epoch, keys, ...labels) {
+    const named = epoch > 0 ? [`has:epoch-${epoch}`] : [];
+    return { labels: [this.#label, ...named, ...labels], payload: base64Of(bytesOfKeys(keys)) };
+  }
+
+  /**
+   * Returns the id of the entry that a pack stands for, and posts that unless it is among some posts.
+   * @param {Post} pack
+   * @param {string} key
+   * @param {Post[]} posts
+   */
+  async #unpack(pack, key, posts) {
+    const keyDateAndSalt = Uint8Array.of(...bytesOfKeys([key]), ...bytesOf(pack.signed).slice(-16));
+    const tag = `has:unpacked-${hexOf(new Uint8Array(await crypto.subtle.digest("SHA-256", keyDateAndSalt), 0, 12))}`;
+    const time = new Date(Math.max(Date.parse(pack.time) - 1, 0));
+    const shown = posts.find(({ labels }) => labels.includes(tag));
+    return shown?.id ?? this.#store.post({ ...this.#draft(epochOf(pack), [key], tag), time });
+  }
+}
