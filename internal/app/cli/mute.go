@@ -23,10 +23,15 @@ type muter struct {
 func asMuter(cmd *cobra.Command, run func(ctx context.Context, m muter, args []string) error) *cobra.Command {
 	as := asFlag(cmd)
 	return withAuthor(cmd, func(ctx context.Context, s *session, me api.Peer, args []string) error {
-		if len(args) > 0 && args[0] == "" {
-			return api.Errorf(api.ErrInvalid, "KEY is empty")
+		m := muter{s, me, *as}
+		if len(args) > 0 {
+			key, err := m.keyNamed(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			args = []string{key}
 		}
-		return run(ctx, muter{s, me, *as}, args)
+		return run(ctx, m, args)
 	})
 }
 
@@ -35,7 +40,8 @@ func muteCommand() *cobra.Command {
 		Use:   "mute [KEY]",
 		Short: "Hide a key's posts and profile from an identity, or list the muted keys",
 		Long: `Hide a key's posts and profile in an identity's searches on this peer. Nobody else learns of it.
-Without KEY, list the muted keys. 'murmur people' and 'murmur search --json' show whole keys.`,
+KEY may also be the id of one of its posts, or @NAME if only one person has that username.
+Without KEY, list the muted keys.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	return asMuter(cmd, func(ctx context.Context, m muter, args []string) error {
@@ -146,10 +152,10 @@ func (m muter) publish(ctx context.Context, public bool) error {
 	})
 }
 
-// adviseOnKey is for those who give the name or the fingerprint that they see beside a post.
+// adviseOnKey is for those who give the fingerprint that they see beside a post.
 func adviseOnKey(err error) error {
 	if errors.Is(err, api.ErrInvalid) {
-		return fmt.Errorf("%w\n'murmur people NAME' and 'murmur search --json' show whole keys", err)
+		return fmt.Errorf("%w\ngive @NAME, the id of a post, or a whole key as 'murmur people NAME' shows it", err)
 	}
 	return err
 }

@@ -5,7 +5,9 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/hex"
+	"encoding/json"
 	"encoding/pem"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/app/httpapi"
 )
 
 func TestTryAgainAfterBackReadsTheListFromItsTop(t *testing.T) {
@@ -153,4 +156,23 @@ func TestAMuteThatIsMadeWhileThePageAsksIsNotPublishedUnasked(t *testing.T) {
 	const asksAgain = `document.querySelector("#confirm-dialog[open]")?.textContent.includes("2 keys")`
 	page.until(asksAgain + ` || /as you asked|Not confirmed|It has/.test(document.querySelector("#activity").textContent)`)
 	page.want(asksAgain)
+}
+
+func TestThePageWaitsForTheRateOfALongList(t *testing.T) {
+	peer := lonePeer(t)
+	must(0, peer.SetMuted(t.Context(), stranger, true))
+	link := linkTo(t, peer)
+	link.divert("POST /v1/mute-list-changes/", func(w http.ResponseWriter, _ *http.Request) {
+		httpapi.WriteError(w, &api.RateLimitError{RetryAfter: time.Second})
+	})
+	page := open(t, link.url)
+	page.click("#open-profile")
+	page.sees("#profile-fields:enabled", "")
+	page.click("#publish-mutes")
+	page.click("#confirm")
+	page.sees("#activity .detail", "Waiting for this identity’s rate")
+	link.divert("POST /v1/mute-list-changes/", func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(api.MuteListReceipt{Listed: 1, State: api.Saved}) // the page would say so
+	})
+	page.sees("#activity .detail", "It has 1 key.")
 }

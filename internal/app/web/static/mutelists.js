@@ -7,6 +7,9 @@ import { chosenIdentity, chosenName, keyOrName, loadIdentities } from "./identit
 import { drawMutes, followedLists, loadMuted, ownMutes } from "./mute.js";
 import { fingerprint, nameLabel } from "./names.js";
 
+/** For a slower rate the member is told when to try again. */
+const longestWaitS = 3600;
+
 export function startMuteLists() {
   byId("publish-mutes").addEventListener("click", () => askToPublish(chosenIdentity(), ownMutes()));
   byId("withdraw-mutes").addEventListener("click", () => changeList(chosenIdentity(), null));
@@ -64,10 +67,26 @@ async function changeList(identity, agreed) {
       line.dismiss();
       return askToPublish(identity, muted, "You have muted more meanwhile. Publish those too?");
     }
-    const { state, listed } = await call("POST", `/v1/mute-list-changes/${id}`);
+    const { state, listed } = await carryOut(id, line);
     const outcome = listed > 0 ? `It has ${count(listed, "key")}.` : "You have none now.";
     line.show(state, state === "pending" ? `${outcome} ${pendingNote}` : outcome);
   } catch (error) {
     line.fail(error, "It is not as you asked yet.");
+  }
+}
+
+/**
+ * A long list takes several periods of the rate.
+ * @param {string} id @param {ReturnType<typeof addActivity>} line @returns {Promise<{state: string, listed: number}>}
+ */
+async function carryOut(id, line) {
+  for (;;) {
+    try {
+      return await call("POST", `/v1/mute-list-changes/${id}`);
+    } catch (error) {
+      if (error.code !== "rate_limited" || !(error.retryAfter <= longestWaitS)) throw error;
+      line.show("pending", "Waiting for this identity’s rate. Keep this page open.");
+      await new Promise((resolve) => setTimeout(resolve, error.retryAfter * 1000));
+    }
   }
 }

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"context"
+	"strings"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/text"
+)
+
+// keyNamed returns the key that @NAME or the id of a post stands for, and any other argument as it is.
+// A fingerprint will not do, since nothing leads from that to its key.
+func (m muter) keyNamed(ctx context.Context, arg string) (string, error) {
+	switch _, err := posting.ParseID(arg); {
+	case arg == "":
+		return "", api.Errorf(api.ErrInvalid, "KEY is empty")
+	case strings.HasPrefix(arg, "@"):
+		return m.onlyBearer(ctx, arg[1:])
+	case err == nil:
+		return m.authorOf(ctx, arg)
+	}
+	return arg, nil
+}
+
+func (m muter) authorOf(ctx context.Context, id string) (string, error) {
+	switch answer, err := m.me.Post(ctx, id); {
+	case err != nil:
+		return "", err
+	case len(answer.Results) > 0:
+		return answer.Results[0].Author, nil
+	case answer.Partial:
+		return "", api.Errorf(api.ErrUnavailable, "too few replicas answer to tell whose post that is; try again")
+	}
+	return "", api.Errorf(api.ErrNotFound, "there is no such post. It may have been deleted")
+}
+
+// onlyBearer reads one page, since exact usernames come first.
+func (m muter) onlyBearer(ctx context.Context, username string) (string, error) {
+	name, err := text.FoldUsername(username)
+	if err != nil {
+		return "", api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	answer, err := m.me.People(ctx, api.Request{Query: username, Unmuted: true})
+	var keys []string
+	for _, profile := range answer.Results {
+		if other, _ := text.FoldUsername(profile.Username); other == name { // one that does not fold is another
+			keys = append(keys, text.Printable(profile.Key))
+		}
+	}
+	switch shown := "@" + text.Printable(username); {
+	case err != nil:
+		return "", err
+	case len(keys) > 1:
+		return "", api.Errorf(api.ErrInvalid, "several people are called %s, so give a key, such as one of these:\n%s",
+			shown, strings.Join(keys, "\n"))
+	case answer.Partial:
+		return "", api.Errorf(api.ErrUnavailable, "too few replicas answer to tell who is called %s; try again", shown)
+	case len(keys) == 0:
+		return "", api.Errorf(api.ErrNotFound, "nobody is called %s", shown)
+	}
+	return keys[0], nil
+}
