@@ -36,6 +36,8 @@ A first version let `lang:a-b-c` match at every hyphen. Sixteen such labels made
 
 ## Lists of mutes
 
+The layout here was replaced by [sets of keys](sets-of-keys.md).
+
 | Option | Verdict |
 |---|---|
 | A post for each key | 1,000 keys take half an hour of the default rate. |

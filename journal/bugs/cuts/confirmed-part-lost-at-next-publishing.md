@@ -4,7 +4,7 @@
 
 **How it showed.** A phone's parts were held for a laptop's withdrawal. Their member confirmed them, and they were saved. The laptop then added a key, which deleted them.
 
-**Cause.** [A publishing finishes the last withdrawal](../writes/pending-withdrawal-crosses-later-publishing.md), and a confirmed part keeps its earlier date.
+**Cause.** [A publishing finishes the last withdrawal](../../replaced/pending-withdrawal-crosses-later-publishing.md), and a confirmed part keeps its earlier date.
 
 **Fix.** Before such a part goes out, its device leaves a note that names its batch and that withdrawal. A later withdrawal still takes it.
 

@@ -1,6 +1,6 @@
 # A peer panicked when a wait for a turn was given up
 
-**Found by** an independent test of [batches](../disks/copies-relist-unmuted-keys.md), on real processes.
+**Found by** an independent test of [batches](../../replaced/copies-relist-unmuted-keys.md), on real processes.
 
 **How it showed.** A device had three pending copies of its list's parts. Its member published again, or cancelled them, and the peer died.
 

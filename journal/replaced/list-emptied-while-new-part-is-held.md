@@ -1,3 +1,5 @@
+Replaced by [sets of keys](../decisions/sets-of-keys.md), which have no copies and no notes.
+
 # Adding one key emptied a published list of mutes
 
 **Found by** an independent, model-run test on real processes.

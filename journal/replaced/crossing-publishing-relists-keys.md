@@ -1,6 +1,8 @@
+Replaced by [sets of keys](../decisions/sets-of-keys.md), which have no copies and no notes.
+
 # A publishing that crossed a withdrawal or an unmute put the keys back
 
-Its fix has been replaced by [batches](../disks/copies-relist-unmuted-keys.md).
+Its fix has been replaced by [batches](copies-relist-unmuted-keys.md).
 
 **Found by** an independent test.
 

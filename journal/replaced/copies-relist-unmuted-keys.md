@@ -1,6 +1,8 @@
+Replaced by [sets of keys](../decisions/sets-of-keys.md), which have no copies and no notes.
+
 # A copy of a part listed keys again that another device had taken off
 
-**Found by** two earlier fixes, for [crossing publishings](../writes/crossing-publishing-relists-keys.md) and [a pending withdrawal](../writes/pending-withdrawal-crosses-later-publishing.md), which left it.
+**Found by** two earlier fixes, for [crossing publishings](crossing-publishing-relists-keys.md) and [a pending withdrawal](pending-withdrawal-crosses-later-publishing.md), which left it.
 
 **How it showed.** A phone's unmute was pending while a laptop added a key, and the unmuted key stayed public. Two phones that published while a laptop withdrew the list took each other's copy for the list, and the withdrawn keys stayed.
 

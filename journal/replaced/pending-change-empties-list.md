@@ -1,3 +1,5 @@
+Replaced by [sets of keys](../decisions/sets-of-keys.md), which have no copies and no notes.
+
 # A list of mutes lacked keys while its change was pending
 
 **Found by** an independent test, as a lead from reading the code.

@@ -1,3 +1,5 @@
+Replaced by [sets of keys](../decisions/sets-of-keys.md), which have no copies and no notes.
+
 # The keys of a held part went public with the next publishing
 
 **Found by** an independent, model-run test of [the hold](withdrawal-misses-pending-parts.md).

@@ -1,3 +1,5 @@
+Replaced by [sets of keys](../decisions/sets-of-keys.md), which have no copies and no notes.
+
 # Mutes became public after an app's withdrawal, if they were pending on another peer
 
 **Found by** [the same fix for a peer's own identities](withdrawal-misses-pending-parts.md), which left it.
