@@ -7,8 +7,11 @@ import (
 	"github.com/murmur-search/murmur/internal/net/transport"
 )
 
-// MaxLacking bounds Brought.Lacking, and MaxRestorers bounds Polled.Restorers.
-const MaxLacking, MaxRestorers = 64, 32
+// Bounds of Brought.Lacking and of Polled.Restorers.
+const (
+	MaxLacking   = 64
+	MaxRestorers = 32
+)
 
 // The methods by which a copy outside a set reaches its replicas.
 var (
@@ -55,10 +58,14 @@ type Restorer struct {
 	Member  peerid.Peer   `cbor:"1,keyasint,omitzero"`
 	Where   []Span        `cbor:"2,keyasint,omitzero"`
 	Signers []peerid.Peer `cbor:"3,keyasint,omitzero"`
+	// Listed are the homes whose flags end with some posts that only this replica has been told of.
+	Listed []Span `cbor:"4,keyasint,omitzero"`
 }
 
 // Oversized reports whether it lists more than a poll's reply may.
-func (r Restorer) Oversized() bool { return len(r.Where) > MaxLacking || len(r.Signers) > MaxAlibis }
+func (r Restorer) Oversized() bool {
+	return max(len(r.Where), len(r.Listed)) > MaxLacking || len(r.Signers) > MaxAlibis
+}
 
 // Brought is a replica's answer to a Bring.
 type Brought struct {

@@ -48,8 +48,9 @@ type promise struct {
 	Vouched bool `cbor:"6,keyasint,omitzero"`
 	// Signers are the missing members of its side, for whom it speaks too.
 	Signers []peerid.Peer `cbor:"7,keyasint,omitempty"`
-	// Relayed is where other replicas await it.
+	// Relayed is where other replicas await it. Only they can tell when those of listed have what they lack.
 	Relayed spans `cbor:"8,keyasint,omitzero"`
+	listed  spans
 	// heeded is false while its neighbours are being asked.
 	heeded bool
 	// excused is when it was last known to be away.
@@ -211,7 +212,11 @@ func (a *awaited) restorersIn(flagged spans) (all []wire.Restorer) {
 	defer a.mu.Unlock()
 	for id, p := range a.by {
 		if where := (spans{}).plus(p.within(span{Hi: math.MaxUint64})...).within(flagged); len(where) > 0 {
-			all = append(all, wire.Restorer{Member: peerid.Peer{ID: id, Addr: p.Addr}, Where: where, Signers: p.Signers})
+			said := wire.Restorer{Member: peerid.Peer{ID: id, Addr: p.Addr}, Where: where, Signers: p.Signers}
+			for _, home := range slices.Sorted(maps.Keys(p.Posts)) {
+				said.Listed = append(said.Listed, span{Lo: home, Hi: home})
+			}
+			all = append(all, said)
 		}
 	}
 	slices.SortFunc(all, func(x, y wire.Restorer) int { return bytes.Compare(x.Member.ID[:], y.Member.ID[:]) })
@@ -224,12 +229,12 @@ func (a *awaited) relay(said wire.Restorer, kept spans) (changed bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	p := a.by[said.Member.ID]
-	relayed := p.Relayed.within(kept).plus(said.Where...)
+	relayed := p.Relayed.within(kept).minus(p.listed...).plus(said.Where...)
 	if changed = !slices.Equal(relayed, p.Relayed); len(said.Where) > 0 {
 		p.heeded, p.heard, p.Addr = true, time.Now(), said.Member.Addr
 		p.addSigners(said.Signers)
 	}
-	if p.Relayed = relayed; changed || len(said.Where) > 0 {
+	if p.Relayed, p.listed = relayed, said.Listed; changed || len(said.Where) > 0 {
 		a.by[said.Member.ID] = p
 	}
 	return changed

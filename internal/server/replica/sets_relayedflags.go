@@ -79,9 +79,10 @@ func (r *Replica) hearOfRestorers() {
 // agreeOn returns what a quorum of some replicas say of a restorer.
 func agreeOn(member peerid.Peer, by map[peerid.ID]wire.Restorer) wire.Restorer {
 	agreed, backers := wire.Restorer{Member: member}, map[peerid.Peer]int{}
-	var claims []claim[peerid.ID]
+	var claims, listed []claim[peerid.ID]
 	for id, said := range by {
 		claims = append(claims, claim[peerid.ID]{said.Where, []peerid.ID{id}})
+		listed = append(listed, claim[peerid.ID]{said.Listed, []peerid.ID{id}})
 		for i, signer := range said.Signers {
 			if slices.Index(said.Signers, signer) < i {
 				continue
@@ -91,7 +92,7 @@ func agreeOn(member peerid.Peer, by map[peerid.ID]wire.Restorer) wire.Restorer {
 			}
 		}
 	}
-	agreed.Where = claimedByQuorum(claims)
+	agreed.Where, agreed.Listed = claimedByQuorum(claims), claimedByQuorum(listed)
 	return agreed
 }
 
