@@ -31,6 +31,7 @@
 #define KEEP_UNTIL_WHOLE  17
 #define RETIRED_UNHEARD   18
 #define RETIRING_BREAKS   19
+#define NO_BROKEN_EXCUSE  20
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -72,6 +73,7 @@ byte unaware;   /* still Whole by a census from before the cut, or from before t
 byte back;      /* Whole again */
 byte broken;
 byte copied;    /* they have the post */
+bit lister;     /* the fellow stayed with the far side as a voter: it has had no break, and has that side's set open */
 
 byte i, present, walked, constants, unheard, namers;
 
@@ -145,7 +147,8 @@ inline comeBack(p) {
 
 inline renew(p, anchor) {
 	broken = broken & ~one(p);
-	copied = copied | (has(copied, anchor) << p);
+	/* The lister's open set is copied or owed, unless the caller takes it for one that its own lease has seen to. */
+	copied = copied | ((has(copied, anchor) || lister && anchor == fellow && rule(NO_BROKEN_EXCUSE)) << p);
 	printf("peer %d renews with peer %d as its anchor\n", p, anchor)
 }
 
@@ -194,6 +197,7 @@ end:	do
 	:: d_step { saved && unflagged && !has(copied, caller) -> assert(false) }
 	:: d_step { !confirmed && mayConfirm -> confirmed = 1; printf("the far side may save writes\n") }
 	:: d_step { saved && cut != HALVES -> retiring = 1; printf("the silent are retired from now on\n") }
+	:: d_step { saved && cut == UNEVEN && !has(unaware | back, fellow) -> lister = 1; back = back | one(fellow); printf("the fellow lists the far set\n") }
 	NEAR(caller, fellow) NEAR(fellow, caller)
 	FAR(0) FAR(1) FAR(2) FAR(3) FAR(4) FAR(5) FAR(6)
 	:: d_step { saved && holders != 0 && (unflagged || !rule(KEEP_UNTIL_WHOLE)) -> holders = 0; printf("the far side drops the post\n") }

@@ -119,3 +119,23 @@ func TestKnownBugASetThatNeedsALiarsVoteOwesWhatItInvents(t *testing.T) {
 		return nil
 	})
 }
+
+// Five replicas have slept while stand-ins re-formed their set, and three of those have died since.
+// The stand-in that has had no break lists that set, and the sleepers' own lease says nothing of it.
+func TestABrokenLeaseExcusesNoSetOfTheFellowWhoEndsTheBreak(t *testing.T) {
+	named, standIns := setOf(0, 1, 2, 3, 4, 8, 9, 10, 11), setOf(span(5, 14)...)
+	woken := Founded(named).Break(cutAt, noon, false)
+	woken.AsOf = now - 3*time.Second
+	split := Founded(nil).Break(noon.Unix(), noon, true).History
+	for name, claim := range map[string]History{"no break": caughtUp, "only a split": split} {
+		claim.Open, claim.Left = []Set{standIns}, []time.Duration{now - time.Minute}
+		heard := slices.Concat(reports(woken.History, 1, 2, 3, 4), reports(claim, span(8, 14)...))
+		for i := range heard[:4] {
+			heard[i].Asked -= time.Second
+		}
+		s, ok := woken.Renew(Self{ID: idOf(0), Wall: noon}, heard, now, 0)
+		if !ok || !covers(s.Owed, standIns.Replicas()) && (s.listsEverySet() || s.RollSince() != cutAt) {
+			t.Errorf("beside one with %s: renewed %t, to %v", name, ok, &s.History)
+		}
+	}
+}

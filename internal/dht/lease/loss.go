@@ -209,9 +209,7 @@ func (s *State) withoutUnshared(r Report) Report {
 	if !s.Rooted {
 		r.Rooted, r.Informed = false, r.Rooted || r.Informed
 	}
-	if s.BrokenUntil != 0 && r.BrokenUntil == 0 {
-		r.BrokenUntil, r.SureAt, r.OnlySplit, r.Gaps.Broken = s.BrokenUntil, s.SureAt, s.OnlySplit, s.Gaps.Broken
-	}
+	s.shareBreak(&r)
 	if s.DoubtUntil != 0 && r.DoubtUntil == 0 {
 		r.Owed, r.Forced, r.DoubtUntil, r.Gaps.Doubt = s.Owed, s.Forced, s.DoubtUntil, s.Gaps.Doubt
 	}

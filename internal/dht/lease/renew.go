@@ -112,7 +112,7 @@ func (s *State) usable(self Self, reports []Report, now time.Duration) []Report 
 	usable := append(make([]Report, 0, len(reports)+1), own)
 	for _, r := range reports {
 		if s.counts(r, now) {
-			usable = append(usable, s.withoutUnshared(s.discount(r)))
+			usable = append(usable, s.withoutExcused(s.withoutUnshared(s.discount(r))))
 		}
 	}
 	slices.SortStableFunc(usable, func(a, b Report) int { return cmp.Compare(b.Asked, a.Asked) })

@@ -143,6 +143,23 @@ func (h *History) inherit(group []Report) {
 	}
 }
 
+// shareBreak keeps a fellow's report from giving the peer a better claim to the past than it has.
+func (s *State) shareBreak(r *Report) {
+	if s.BrokenUntil != 0 {
+		r.BrokenUntil, r.SureAt, r.OnlySplit = s.BrokenUntil, s.SureAt, s.OnlySplit
+		r.Gaps.Broken = max(r.Gaps.Broken, s.Gaps.Broken)
+	}
+}
+
+// withoutExcused does that for a fellow whose open sets the peer's own leases may excuse. The fellow's claim rests on
+// those sets, and a lease after a break says nothing of them.
+func (s *State) withoutExcused(r Report) Report {
+	if s.AsOf > 0 && slices.ContainsFunc(r.Left, func(left time.Duration) bool { return left < s.AsOf+Term }) {
+		s.shareBreak(&r)
+	}
+	return r
+}
+
 // listsEverySet reports whether no majority can have formed a set that the history lacks. A roll call still hears
 // whom it can, against liars and old disks. But the retired then matter only where they are owed.
 func (h *History) listsEverySet() bool { return !h.Reformed() && (h.BrokenUntil == 0 || h.OnlySplit) }
