@@ -7,10 +7,10 @@ import { mutesOf, publishMutes, withdrawMutes } from "./mutes.mjs";
 import { KeySet } from "./sets.mjs";
 
 const url = String(process.env.MURMUR_GATEWAY);
+const [warden, reader] = [await connect(url, { keys: await newKeys() }), await connect(url)];
 const keys = Array.from({ length: 18 }, (_, i) => String(i + 10).padStart(64, "0"));
 
 test("a list is published, changed and withdrawn", async () => {
-  const [warden, reader] = [await connect(url, { keys: await newKeys() }), await connect(url)];
   const by = String(warden.key);
   /** @type {(query: string) => Promise<number>} */
   const count = async (query) => (await withinTheRate(() => reader.search(query, { suggest: false }))).results.length;
@@ -25,7 +25,6 @@ test("a list is published, changed and withdrawn", async () => {
 });
 
 test("bad input is refused", async () => {
-  const [warden, reader] = [await connect(url, { keys: await newKeys() }), await connect(url)];
   const tooMany = Array.from({ length: 4097 }, (_, i) => String(i).padStart(64, "0"));
   for (const change of [{ muted: ["x"] }, { muted: keys[0] }, { muted: keys, unmuted: keys }, { muted: tooMany }]) {
     await assert.rejects(publishMutes(warden, /** @type {any} */ (change)), { code: "invalid" });

@@ -79,6 +79,7 @@ Set records are left out of feeds by the replicas, not by the reader. A reader t
 ## What it costs
 
 The first unmute from a pack takes 16 slots and not one, and cannot be left to the outbox. A withdrawal takes a slot and leaves a record. Up to 15 keys of a publishing take a slot each.
+The code is hardly smaller: about 1,090 lines of Go in place of 1,200, of which the rules are 330, and 230 new ones of JavaScript. The rest reads around pending and recent writes, and orders a peer's changes.
 An app that composes its own parts must change: they count for nothing after a withdrawal. To let them count always would let a stored part that is being withdrawn be unpacked into the new epoch.
 
 ## What is left
