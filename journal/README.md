@@ -37,7 +37,7 @@ Also: [relays-in-one-round-trip](decisions/relays-in-one-round-trip.md).
 - [publishing](decisions/publishing.md): a publish in three round trips. *Partly replaced* by [admission](decisions/admission.md): the offer that went ahead.
 - [publishing-as-steps](decisions/publishing-as-steps.md): a write as a pure sequence of steps.
 - [pending-writes](decisions/pending-writes.md): why a write is refused at once or never.
-- [purges-by-numbers](decisions/purges-by-numbers.md): ordering a purge and a post without clocks.
+- [purges-by-epochs](decisions/purges-by-epochs.md): purges that any holder can apply.
 - [posts-at-full-size](measurements/posts-at-full-size.md): why posts were slow on 100,000 peers.
 
 Also: [quicker-posts](decisions/quicker-posts.md), [app-keys](decisions/app-keys.md).

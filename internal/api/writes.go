@@ -61,7 +61,7 @@ const (
 	ByFlag Hold = "flag"
 	// ByClock is a post that a fast clock has dated ahead. It goes on when its date comes.
 	ByClock Hold = "clock"
-	// ByLoss is a saved post that every shard has lost, so that its delete may have been lost too.
+	// ByLoss is a saved post or profile that every shard has lost, so that its delete may have been lost too.
 	ByLoss Hold = "lost"
 	// ByVersion is the delete of an imported post that may be a later version of one that the member has deleted.
 	ByVersion Hold = "version"

@@ -72,8 +72,8 @@ var holdNotes = map[api.Hold]string{
 		"To delete the posts now, also any that were made since, run 'murmur confirm ID'. To keep them, cancel it.",
 	api.ByClock: "Held: this device's clock was fast, and has dated the post ahead. It goes out on that date.\n" +
 		"To publish it now, with a new id, run 'murmur confirm ID'. To drop it, cancel it.",
-	api.ByLoss: "Held: this post was saved, and the network has lost it, perhaps along with a delete of it.\n" +
-		"To publish it again, run 'murmur confirm ID'. To delete it, cancel it.",
+	api.ByLoss: "Held: this was saved, and the network has lost it, perhaps along with a delete of it.\n" +
+		"To publish it again, run 'murmur confirm ID'. To leave it gone, cancel it.",
 	api.ByVersion: "Held: this post may be a later edit of one that you deleted, and is still public.\n" +
 		"To delete it too, run 'murmur confirm ID'. To keep it, run 'murmur cancel ID'.",
 }

@@ -91,12 +91,7 @@ func (a *Account) compose(ctx context.Context, author posting.Signer, write api.
 	case post && (write.Post.Import != "" || len(write.Post.Replaces) > 0 || heedsDeletes(*write.Post)):
 		return nil, api.Errorf(api.ErrInvalid, "only the posts of a local identity can belong to an import")
 	case post && !remove && !profile && unnamed(write.Post.As):
-		if !write.Post.Time.IsZero() { // the peer cannot sign the post anew if it meets a purge
-			within, cancel := context.WithTimeout(ctx, purgePatience/2)
-			defer cancel()
-			a.hearPurges(within, author.Key())
-		}
-		return a.composePost(ctx, author, *write.Post)
+		return a.composeAppsPost(ctx, author, *write.Post)
 	case remove && !post && !profile:
 		id, err := parseID(write.Delete)
 		if err != nil {
@@ -143,15 +138,26 @@ func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome,
 	return outcome, nil
 }
 
+// composeAppsPost first reads the purges that a dated post may meet, since the peer could not sign it anew then.
+func (a *Account) composeAppsPost(ctx context.Context, app posting.Signer, d api.Draft) (*posting.Record, error) {
+	var recalls []*posting.Record
+	if !d.Time.IsZero() {
+		within, cancel := context.WithTimeout(ctx, purgePatience/2+a.reader.LinkGrace())
+		defer cancel()
+		recalls, _ = a.reader.RecallsBy(within, app.Key()) // or else the post is held if it meets one
+	}
+	return a.composePost(ctx, app, d, epochOver(recalls, posting.OrderAt(d.Time)))
+}
+
 var errPurgeUnheard = api.Errorf(api.ErrUnavailable,
 	"too few replicas answer to begin deleting the key's posts; try again")
 
 func (a *Account) composeCutoff(ctx context.Context, app posting.Signer, request api.Purge) (*posting.Record, error) {
 	for pause := time.Duration(0); pause < purgePatience/2 && async.Sleep(ctx, pause); pause = 2*pause + surveyPause {
-		if epoch, whole := a.hearPurges(ctx, app.Key()); whole && a.clock.Confirmed() {
+		if recalls, whole := a.reader.RecallsBy(ctx, app.Key()); whole && a.clock.Confirmed() {
 			order := purgeOrder{Author: app.Key(), Limit: limitOf(request)}
 			order.Until = min(order.Limit, posting.OrderAt(a.publisher.Stamp()))
-			return app.Tombstone(order.recorded(epoch, order.Until).Record)
+			return app.Tombstone(order.recorded(epochOver(recalls, 0), order.Until).Record)
 		} else if a.reader.Endpoint.Unanswered() > purgePatience {
 			break
 		}

@@ -27,9 +27,14 @@ func heedsDeletes(d api.Draft) bool {
 }
 
 // composePost makes the record of a draft. A purge of its date gives it another epoch, and so another ID. But one that
-// had been published before must stay deleted, so that keeps its ID.
-func (a *Account) composePost(ctx context.Context, author posting.Signer, d api.Draft) (*posting.Record, error) {
+// had been published before must stay deleted, so that keeps its ID. epoch is that of any purge that the caller knows.
+func (a *Account) composePost(
+	ctx context.Context, author posting.Signer, d api.Draft, epoch uint16,
+) (*posting.Record, error) {
 	post, err := a.publisher.Compose(author, d)
+	if err == nil && epoch > post.ID.Epoch() {
+		post, err = author.Like(post).InEpoch(epoch).Post(d.Time, d.Text)
+	}
 	if err != nil || post.ID.Epoch() == 0 || d.Time.IsZero() || a.hasMade(post.ID) || a.purges.mayYetTake(post) {
 		return post, err
 	}

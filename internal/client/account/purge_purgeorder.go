@@ -11,7 +11,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
-	"github.com/murmur-search/murmur/internal/dht/clock"
 )
 
 // This file is pure: an order takes an event and returns the next order.
@@ -76,10 +75,10 @@ type purgeOrder struct {
 	Spared  int `cbor:"10,keyasint,omitzero"`
 
 	// Doubt is found only in a store of version 3, and the others up to version 4.
-	Doubt    *clock.Moment `cbor:"11,keyasint,omitzero"`
-	Spares   uint64        `cbor:"16,keyasint,omitzero"`
-	Answered bool          `cbor:"18,keyasint,omitzero"`
-	Cutoff   posting.ID    `cbor:"19,keyasint,omitzero"`
+	Doubt    *olderMoment `cbor:"11,keyasint,omitzero"`
+	Spares   uint64       `cbor:"16,keyasint,omitzero"`
+	Answered bool         `cbor:"18,keyasint,omitzero"`
+	Cutoff   posting.ID   `cbor:"19,keyasint,omitzero"`
 }
 
 // ordering is what a peer knows as it takes a request.
@@ -211,6 +210,8 @@ func (o purgeOrder) repeated() repeat {
 	switch {
 	case o.Stage == unconfirmed || o.Stage == running && o.Restored:
 		return confirms
+	case o.Stage == offline && o.Leaving: // which spares nothing, whenever it begins
+		return confirms
 	case o.Stage == ended && !o.Stamped:
 		return renews
 	}
@@ -220,6 +221,9 @@ func (o purgeOrder) repeated() repeat {
 // takes reports whether the order deletes a post, or would if it were confirmed. own says that this peer has made that.
 func (o purgeOrder) takes(id posting.ID, own bool) bool {
 	_, listed := slices.BinarySearchFunc(o.Listed, id, posting.ID.Compare)
+	if epoch := o.Record.PurgeEpoch(); epoch > 0 && epoch < posting.MaxEpoch && id.Epoch() >= epoch {
+		return listed || o.sparesNone() // it was made after the cutoff, whatever its date
+	}
 	date := id.Order()
 	return listed || o.sparesNone() || date < o.Until || own && date < o.Own || o.Stage == offline && date < o.Limit
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
-	"github.com/murmur-search/murmur/internal/dht/clock"
 )
 
 // The transcripts count in minutes. In each, this peer and another have made a post at 5, 15, 25, 35 and 45.
@@ -112,7 +111,7 @@ func TestPurgeTranscripts(t *testing.T) {
 		},
 		"an old order without one": {
 			{
-				stored(purgeOrder{Stage: running, Until: endless, Doubt: &clock.Moment{Floor: int64(minute(10))}}),
+				stored(purgeOrder{Stage: running, Until: endless, Doubt: &olderMoment{Floor: int64(minute(10))}}),
 				"offline, a repeat polls",
 			},
 		},

@@ -81,6 +81,8 @@ func (a *Account) orderPurge(ctx context.Context, request api.Purge) (id string,
 	switch {
 	case err != nil || found && before.repeated() == polls:
 		return id, err
+	case found && before.Stage == offline && a.purges.get(id) != nil:
+		return id, a.giveAnew(a.purges.get(id))
 	case found && before.repeated() == confirms:
 		return id, a.movePurge(before.confirmed())
 	case !found && request.Leave && !request.Until.IsZero():

@@ -125,21 +125,21 @@ func (r *purgeRun) begin(ctx context.Context) error {
 // number gives the order the next epoch.
 func (r *purgeRun) number(ctx context.Context) error {
 	a := r.account
-	epoch, whole := a.hearPurges(ctx, r.Author)
+	recalls, whole := a.reader.RecallsBy(ctx, r.Author)
 	if !whole {
 		return errUnlisted
 	}
-	return a.replacePurge(r.purge, r.recorded(epoch, posting.OrderAt(a.clock.Now())))
+	return a.replacePurge(r.purge, r.recorded(epochOver(recalls, 0), posting.OrderAt(a.clock.Now())))
 }
 
-// hearPurges reads an author's purges, and returns their highest epoch.
-func (a *Account) hearPurges(ctx context.Context, author posting.Key) (epoch uint16, whole bool) {
-	recalls, whole := a.reader.RecallsBy(ctx, author)
+// epochOver returns the highest epoch of the purges among some recalls that cover an order.
+func epochOver(recalls []*posting.Record, order uint64) (epoch uint16) {
 	for _, recall := range recalls {
-		a.publisher.Hear(recall)
-		epoch = max(epoch, recall.ID.PurgeEpoch())
+		if order < recall.ID.Until() {
+			epoch = max(epoch, recall.ID.PurgeEpoch())
+		}
 	}
-	return epoch, whole
+	return epoch
 }
 
 // sweep goes once through the author's shard.

@@ -62,6 +62,13 @@ func (a *Account) reindex(ctx context.Context, identity api.Identity) (done bool
 // isOld reports whether a pending order is from a store of version 4 or earlier.
 func (o purgeOrder) isOld() bool { return o.Limit == 0 && o.isPending() }
 
+// olderMoment is how a store of version 3 notes a time that was not confirmed. Floor had surely come by then.
+type olderMoment struct {
+	_                        struct{} `cbor:",toarray"`
+	Wall, Run, Passed, Floor int64
+	Uptime                   any
+}
+
 // stampLag bounds the microseconds between the choice of Until and the noting of Accepted in a store of version 2.
 // No repeat can come so soon.
 const stampLag = 250

@@ -5,13 +5,12 @@ import (
 	"testing"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
-	"github.com/murmur-search/murmur/internal/dht/clock"
 	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 )
 
 func TestAnOldOrderWithoutADateSparesThePostsMadeAfterTheUpgrade(t *testing.T) {
-	undated := purgeOrder{Stage: running, Until: endless, Doubt: &clock.Moment{Floor: int64(minute(10))}}
+	undated := purgeOrder{Stage: running, Until: endless, Doubt: &olderMoment{Floor: int64(minute(10))}}
 	// The fourth release has upgraded this one, and left its Own endless.
 	held := purgeOrder{Restored: true, Accepted: int64(minute(20)), Until: minute(10), Own: endless, Spares: endless}
 	for _, old := range []purgeOrder{undated, held} {

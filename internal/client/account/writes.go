@@ -15,7 +15,7 @@ func (a *Account) publishDraft(ctx context.Context, draft api.Draft) (api.Receip
 		return api.Receipt{}, err
 	}
 	defer release()
-	post, err := a.composePost(ctx, author, draft)
+	post, err := a.composePost(ctx, author, draft, 0)
 	if err != nil {
 		return api.Receipt{}, err
 	}

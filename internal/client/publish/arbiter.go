@@ -11,7 +11,7 @@ import (
 
 // arbiter makes a claim go to the first replica before the others. If two devices' claims on one
 // slot reached the replicas in different orders, neither would be signed and the slot would be
-// wasted. It costs a round trip, so it is used only in a rush, or where that is short.
+// wasted. It costs a round trip, so it is used only while two devices write at once, or where that is short.
 type arbiter struct {
 	// eager lets the others take the claim at once if they have seen no other that it could be racing.
 	eager      bool

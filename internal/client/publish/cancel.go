@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -27,6 +28,8 @@ func (p *Publisher) Cancel(ctx context.Context, id string) (api.State, error) {
 		state, err = j.await(ctx)
 	case j.record.Kind == posting.Post:
 		state, err = j.cancelPost(ctx)
+	case j.hold() == api.ByLoss:
+		err = j.unlessDropped(j.forgetLost)
 	case j.mayBeMade():
 		err = errMayBeMade
 	case j.record.Kind == posting.Profile:
@@ -139,10 +142,7 @@ func (j *job) cancelDelete() (api.State, error) {
 		sent := t.Admitted || t.Admission != nil
 		post := task{
 			Record: t.Former[0], Slot: t.Slot, Admitted: sent, Sent: sent, Admission: t.Admission,
-			Accepted: t.PostAccepted, Doubt: t.PostDoubt, Caution: t.PostCaution, Restored: true,
-		}
-		if post.Accepted == 0 { // an earlier release did not keep it
-			post.Accepted, post.Doubt = t.Accepted, t.Doubt
+			Accepted: cmp.Or(t.PostAccepted, t.Accepted), Offline: true, Caution: t.PostCaution, Restored: true,
 		}
 		return post.put(w, taskKey(j.record.ID, posting.SumOf(post.Record)))
 	})

@@ -164,15 +164,14 @@ func (c *course) plan(r report) {
 	}
 }
 
-// planDelete has a tombstone go to its author's shard last, since it is the evidence there that the terms have it.
+// planDelete lets no finished tombstone reach the author's shard before the terms, since it is the evidence for those.
 func (c *course) planDelete(r report) {
 	atAuthor := !r.recalled && r.admission.Slot.Number == wire.FreeSlot
-	rest := []step{toTerms, toAuthor, toAll, followingUp, finishing}
 	switch {
-	case c.knowsTerms() && atAuthor && !r.finished:
-		c.ahead = append([]step{committing, opening}, rest...)
+	case c.knowsTerms() && atAuthor:
+		c.ahead = []step{committing, opening, toAll, followingUp, finishing}
 	case c.knowsTerms() || r.finished:
-		c.ahead = append([]step{committing}, rest...)
+		c.ahead = []step{committing, toTerms, toAuthor, toAll, followingUp, finishing}
 	case !atAuthor && !r.recalled:
 		// A delete whose post never comes must be possible to give up, so a recall does not commit it.
 		c.ahead = []step{toRecalls}

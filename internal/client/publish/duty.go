@@ -62,13 +62,19 @@ func (p *Publisher) excuseDuty(key []byte, cleared *wire.Cleared) {
 	}
 }
 
-// excuseReplicas follows a saved delete or rename, which the author's replicas would otherwise repeat.
+// excuseReplicas follows a saved delete or rename, which the author's replicas would otherwise repeat and finish.
 func (j *job) excuseReplicas() {
-	if j.isDuty() || len(j.Former) == 0 || len(j.progress) == 0 {
+	if j.isDuty() || len(j.progress) == 0 {
 		return
 	}
-	author, ok := j.Signer(j.record.Author)
-	if !ok || author.For != nil {
+	if opened := j.progress[0]; opened.opens {
+		finished := &delivery{term: opened.term}
+		if j.tryOnce(finished, j.subject, j.ticket.pass); !finished.saved {
+			return
+		}
+	}
+	author, signs := j.secretOf(j.record.Author)
+	if !signs || len(j.Former) == 0 {
 		return
 	}
 	cleared := wire.Cleared{Winner: posting.SumOf(j.Record), ID: j.record.ID}

@@ -54,7 +54,7 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 		return nil, ErrOutboxFull
 	}
 	period, overCount := wire.PeriodAt(now, p.Rules.Period), false
-	switch t.Accepted, t.Doubt = now.UnixMicro(), p.Clock.Doubt(); {
+	switch t.Accepted, t.Offline = now.UnixMicro(), !p.Clock.Confirmed(); {
 	case record.Kind == posting.Tombstone:
 	case (!origin.Imported || p.slots.mayImport(record.Author, period)) && p.slots.count(record, period):
 		t.Slot = p.slots.pick(record.Author, period)
@@ -108,7 +108,7 @@ func (p *Publisher) start(j *job) {
 		j.known = p.knownOf(j.record.Author)
 		j.saved = j.runUntil(ended)
 		if j.ticket.lapse(); j.saved {
-			j.excuseReplicas()
+			j.lingering.Go(j.excuseReplicas)
 		} else if j.interrupted.Load() {
 			_ = j.keep() // or it is dropped, and there is nothing to delete
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/client/profile"
 	"github.com/murmur-search/murmur/internal/data/posting"
-	"github.com/murmur-search/murmur/internal/dht/clock"
 )
 
 func TestAnEarlierReleasesPendingEditSetsOnlyItsOwnFields(t *testing.T) {
@@ -22,7 +21,7 @@ func TestAnEarlierReleasesPendingEditSetsOnlyItsOwnFields(t *testing.T) {
 		heldFrom uint64
 	}{
 		"a bio":           {map[int]any{keeps: allButBio, above: 10, rank: 100}, []string{"bio"}, 100},
-		"with no clock":   {map[int]any{keeps: allButBio, above: 10, doubt: clock.Moment{}}, []string{"bio"}, 11},
+		"with no clock":   {map[int]any{keeps: allButBio, above: 10, doubt: make([]any, 5)}, []string{"bio"}, 11},
 		"a confirmed one": {map[int]any{keeps: allButBio, cautions: map[int]int{follows: 150}}, []string{"bio"}, 151},
 		"partly replaced": {
 			map[int]any{cautions: map[int]int{settled: displayNameAndPayload}}, []string{"username", "bio"}, 100,

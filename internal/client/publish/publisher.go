@@ -263,7 +263,7 @@ func (p *Publisher) startDelete(tombstone *posting.Record, origin Origin) (*job,
 		t.Former, t.Slot, t.Unfinished = [][]byte{post.Record}, post.Slot, true
 		// To earn its tombstone a free admission, a held post would have to be put on its author's shard.
 		t.Admitted, t.Admission = post.Admitted && post.Caution.hold() == "", post.Admission
-		t.PostCaution, t.PostAccepted, t.PostDoubt = post.Caution, post.Accepted, post.Doubt
+		t.PostCaution, t.PostAccepted = post.Caution, post.Accepted
 		// The tombstone takes the post's place in one step, so that a crash leaves one or the other.
 		replacePost = func(w store.Writer) error { return w.Delete(store.Outbox, taskKey(id, posting.SumOf(post.Record))) }
 	} else if kept, _ := p.kept(id); kept.State == api.Saved {

@@ -16,7 +16,7 @@ type caution struct {
 	Heard uint64 `cbor:"1,keyasint,omitzero"`
 	// Met is the cutoff that holds it.
 	Met posting.ID `cbor:"2,keyasint,omitzero"`
-	// Lost says that a post was saved, and that no shard has it any more.
+	// Lost says that the record was saved, and that no shard has it any more.
 	Lost bool `cbor:"40,keyasint,omitzero"`
 	// Unsure says that a delete is of what may be a later edit of a deleted post.
 	Unsure bool `cbor:"41,keyasint,omitzero"`

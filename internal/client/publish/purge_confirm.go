@@ -121,7 +121,7 @@ func (j *job) awaitConfirmation() {
 // It reports whether another look would be of no use.
 func (j *job) lookForAnswer() (final bool) {
 	if j.record.Kind == posting.Profile {
-		return j.lookForEdit()
+		return j.caution.Load().Lost || j.lookForEdit()
 	}
 	found, sure := j.Find(j.ctx, shard.Author(j.record.Author, shard.Posts), j.record.ID)
 	switch isPost := j.record.Kind == posting.Post; {

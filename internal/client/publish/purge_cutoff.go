@@ -102,7 +102,7 @@ func (j *job) repostIfUntold() error {
 // that lags, and this peer has seen any step that the network's time has made.
 func (j *job) wasOnlineAfter(cutoff posting.ID) bool {
 	taken := min(j.Accepted, j.Verifier.Now().Add(-j.age()).UnixMicro())
-	online := j.Doubt == nil && !j.inTouch.brokenAt(j.Clock.Elapsed())
+	online := !j.Offline && !j.inTouch.brokenAt(j.Clock.Elapsed())
 	return online && int64(cutoff.Number()) < taken-(wire.MaxLag+posting.ClockSlack).Microseconds()
 }
 

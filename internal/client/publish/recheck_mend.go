@@ -118,14 +118,23 @@ func (j *job) deletableElsewhere() bool {
 	return j.record.Kind == posting.Post || j.record.Kind == posting.Profile && !j.record.IsRemoval()
 }
 
-// askAboutLoss holds a post that no shard has any more for its member, who alone knows whether it was deleted.
+// askAboutLoss holds a record that no shard has any more for its member, who alone knows whether it was deleted.
 func (j *job) askAboutLoss() (asked bool) {
-	if _, ours := j.secretOf(j.record.Author); !ours || j.record.Kind != posting.Post {
+	if _, ours := j.secretOf(j.record.Author); !ours {
 		return false
 	}
 	defer j.wake(true)
 	t := task{Record: j.Record, Sent: true, Accepted: j.Verifier.Now().UnixMicro(), Caution: caution{Lost: true}}
 	return j.Store.Update(func(w store.Writer) error { return t.put(w, taskKey(j.record.ID, j.record.Sum)) }) == nil
+}
+
+// forgetLost cancels a profile that is held so. It needs the lock of fate.
+func (j *job) forgetLost() error {
+	err := j.Store.Update(func(w store.Writer) error { return w.Delete(store.Outbox, j.key) })
+	if err == nil {
+		j.drop(errCancelled)
+	}
+	return err
 }
 
 // readmit returns an admission for a saved record, once a quorum of its author's replicas have nothing against it.

@@ -92,11 +92,9 @@ func (j *job) prepare() error {
 
 // mustWait reports whether a post may not go yet, whatever the network says.
 func (j *job) mustWait(record *posting.Record) bool {
-	if record.Kind == posting.Post && j.Doubt != nil && !j.Clock.Confirmed() {
-		return true
-	}
 	// No replica would take a post that is dated ahead, and once admitted it could not simply be cancelled.
-	return record.Kind == posting.Post && (j.isAhead(record) || j.Barred(record) != nil)
+	mayBeAhead := j.isAhead(record) || j.Offline && !j.Clock.Confirmed()
+	return record.Kind == posting.Post && (mayBeAhead || j.Barred(record) != nil)
 }
 
 func (j *job) commit() (err error) {
@@ -131,10 +129,8 @@ func (j *job) send(s step) (r report) {
 		return report{err: j.deliverAll(all[:1], record, j.ticket)}
 	case j.isDuty():
 		return report{err: j.deliverNewNamesFirst(all)}
-	case s == opening:
-		all = []*delivery{{term: all[0].term, opens: true}}
-		r.err = j.deliverAll(all, record, j.ticket)
-	case s == toAuthor:
+	case s == toAuthor || s == opening:
+		all[0].opens = all[0].opens || s == opening
 		r.err = j.deliverAll(all[:1], record, j.ticket)
 	default:
 		r.err = j.deliverNewNamesFirst(all)

@@ -9,7 +9,6 @@ import (
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/client/profile"
 	"github.com/murmur-search/murmur/internal/data/posting"
-	"github.com/murmur-search/murmur/internal/dht/clock"
 	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
@@ -37,13 +36,12 @@ type task struct {
 	// ByCancel says that a tombstone is how its post was cancelled, and Restored that a post's delete was.
 	ByCancel bool `cbor:"10,keyasint,omitzero"`
 	Restored bool `cbor:"11,keyasint,omitzero"`
-	// Doubt is set if Accepted was taken from a clock that was not confirmed.
-	Doubt *clock.Moment `cbor:"14,keyasint,omitzero"`
+	// Offline says that Accepted was taken from a clock that was not confirmed.
+	Offline bool `cbor:"41,keyasint,omitzero"`
 	// Homes are those of the terms of a tombstone's post, if that was cancelled here and its text is gone.
 	Homes []ring.Position `cbor:"16,keyasint,omitzero"`
-	// PostAccepted and PostDoubt are those of an Unfinished post, for when its delete is cancelled.
-	PostAccepted int64         `cbor:"19,keyasint,omitzero"`
-	PostDoubt    *clock.Moment `cbor:"20,keyasint,omitzero"`
+	// PostAccepted is that of an Unfinished post, for when its delete is cancelled.
+	PostAccepted int64 `cbor:"19,keyasint,omitzero"`
 	// Unconfirmed is how a store of version 3 says Caution.Copied.
 	Unconfirmed bool `cbor:"21,keyasint,omitzero"`
 	// Caution is as it was last written. A job has the present one. PostCaution is that of an Unfinished post.
@@ -59,7 +57,7 @@ type task struct {
 
 func (t *task) isDuty() bool { return t.Pause > 0 }
 
-func (t *task) isCancellable() bool { return !t.Sent && !t.ByCancel }
+func (t *task) isCancellable() bool { return (!t.Sent || t.Caution.Lost) && !t.ByCancel }
 
 // knowsTerms reports whether a tombstone can be taken to its post's terms.
 func (t *task) knowsTerms() bool { return len(t.Former) > 0 || len(t.Homes) > 0 }

@@ -16,12 +16,3 @@ func asleep() time.Duration {
 	}
 	return time.Duration(all.Nano() - counted.Nano())
 }
-
-func systemUptime() uptime {
-	var since unix.Timespec
-	boot, err := bootID()
-	if err != nil || unix.ClockGettime(sinceBoot, &since) != nil {
-		return uptime{}
-	}
-	return uptime{Boot: boot, Since: time.Duration(since.Nano())}
-}

@@ -4,5 +4,3 @@ import "golang.org/x/sys/unix"
 
 // The system's clocks that do and do not count a suspend. Go's monotonic clock is the second.
 const sinceBoot, awake = unix.CLOCK_MONOTONIC_RAW, unix.CLOCK_UPTIME_RAW
-
-func bootID() (string, error) { return unix.Sysctl("kern.bootsessionuuid") }

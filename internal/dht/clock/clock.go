@@ -5,7 +5,6 @@ package clock
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/dht/standing"
@@ -39,11 +38,8 @@ type Clock struct {
 	start time.Time
 	// asleep is the time in suspends since the start. It tells them from a wall clock that was set forward.
 	asleep func() time.Duration
-	uptime func() uptime
-	// floor is the least of any Moment's.
+	// floor is a time of the network from before the start, in microseconds since 1970.
 	floor int64
-	// confirmedStart is the network's time at start, in microseconds, as of the last confirmed sample.
-	confirmedStart atomic.Int64
 
 	mu        sync.Mutex
 	offset    time.Duration // the own wall clock's, as of its last jump
@@ -70,15 +66,15 @@ type sample struct {
 // New returns a clock over the given wall clock; nil means the system's.
 func New(wall func() time.Time) *Clock {
 	if wall == nil {
-		return over(time.Now, asleep, systemUptime)
+		return over(time.Now, asleep)
 	}
-	return over(wall, func() time.Duration { return 0 }, func() uptime { return uptime{} })
+	return over(wall, func() time.Duration { return 0 })
 }
 
-func over(wall func() time.Time, asleepSinceBoot func() time.Duration, up func() uptime) *Clock {
+func over(wall func() time.Time, asleepSinceBoot func() time.Duration) *Clock {
 	before := asleepSinceBoot()
 	return &Clock{
-		wall: wall, start: time.Now(), offset: time.Duration(wall().UnixNano()), uptime: up,
+		wall: wall, start: time.Now(), offset: time.Duration(wall().UnixNano()),
 		asleep: func() time.Duration { return asleepSinceBoot() - before },
 	}
 }
@@ -170,7 +166,6 @@ func (c *Clock) Observe(peer [32]byte, stands standing.Level, wall time.Time, ro
 	if wall.Before(time.Unix(0, 0)) || wall.After(time.Unix(0, latest)) {
 		return
 	}
-	defer c.noteConfirmedStart()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	mono, own := c.read()

@@ -26,19 +26,3 @@ func TestKnownBugAPeerThatStartsInASplitGoesByItsSidesClocks(t *testing.T) {
 		})
 	})
 }
-
-// The readings are those of TestAStoppedVirtualMachineDatesNoOfflineWriteLate.
-func TestKnownBugASlowClockThatIsPutRightOfflineDatesAPostEarly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		truth, moment := time.Now(), newDevice(-time.Hour).Doubt()
-		time.Sleep(time.Minute)
-		again := newDevice(0)
-		again.hear(0, 0)
-		knownbug.Always(t, func() error {
-			if _, dated, known := again.When(moment); known && !dated.Equal(truth) {
-				return fmt.Errorf("it is dated %v early", truth.Sub(dated))
-			}
-			return nil
-		})
-	})
-}

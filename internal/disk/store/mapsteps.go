@@ -22,7 +22,7 @@ func mapSizes(fileBytes int64) []int {
 	case bits.UintSize == 32:
 		return []int{math.MaxInt32 / 16}
 	}
-	const room = 32 << 30 // It takes neither memory nor disk.
+	const room = 32 << 30                                  // It takes neither memory nor disk.
 	return []int{int(fileBytes + room), largestMapStep, 0} // the last lets bbolt choose
 }
 

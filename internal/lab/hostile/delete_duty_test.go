@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/proto/wire"
@@ -142,35 +144,72 @@ func TestAReplicaThatMissedAPostTakesOnTheDutyOfItsDelete(t *testing.T) {
 	})
 }
 
-// The tombstone has reached the others without its duty, and the three that have the post crash.
+// loseTheDuty has a tombstone reach four holders without its duty, and the three that have the post crash.
+// If forged is set, one of the four calls the tombstone finished. It returns what a repeat of the delete then says.
+func (w *world) loseTheDuty(forged bool) (post *posting.Record, state api.State) {
+	members := w.from(w.writersShard().Home)
+	text := word
+	for !w.liesApart(w.writersShard(), shard.Word(text).Shard) {
+		text += "s"
+	}
+	post = must(w.writersKey().Post(time.Now(), text))
+	w.plantOnHolders(shard.Entry{Shard: shard.Word(text).Shard, Record: post})
+	w.start()
+	w.plant(members[:3], shard.Entry{Shard: w.writersShard(), Record: post})
+	for _, d := range members[:3] {
+		w.check(d.Close())
+	}
+	tombstone := must(w.writersKey().Tombstone(post.ID))
+	w.plant(members[3:7], shard.Entry{Shard: w.writersShard(), Record: tombstone.Unfinished()})
+	if forged {
+		w.plant(members[3:4], shard.Entry{Shard: w.writersShard(), Record: tombstone})
+	}
+	time.Sleep(time.Minute)
+	must(w.reader.CreateIdentity(w.ctx, "shared", node.SecretOf(w.writer.Key)))
+	return post, must(w.reader.Delete(w.ctx, post.ID.String(), "shared"))
+}
+
 func TestARepeatedDeleteIsPendingWhileTheHoldersOfItsDutyAreMissing(t *testing.T) {
 	simulate(t, 24, func(w *world) {
-		members := w.from(w.writersShard().Home)
-		text := word
-		for !w.liesApart(w.writersShard(), shard.Word(text).Shard) {
-			text += "s"
-		}
-		post := must(w.writersKey().Post(time.Now(), text))
-		w.plantOnHolders(shard.Entry{Shard: shard.Word(text).Shard, Record: post})
-		w.start()
-		w.plant(members[:3], shard.Entry{Shard: w.writersShard(), Record: post})
-		for _, d := range members[:3] {
-			w.check(d.Close())
-		}
-		tombstone := must(w.writersKey().Tombstone(post.ID)).Unfinished()
-		w.plant(members[3:7], shard.Entry{Shard: w.writersShard(), Record: tombstone})
-		time.Sleep(time.Minute)
-		must(w.reader.CreateIdentity(w.ctx, "shared", node.SecretOf(w.writer.Key)))
-		if state := must(w.reader.Delete(w.ctx, post.ID.String(), "shared")); state != api.Pending {
+		post, state := w.loseTheDuty(false)
+		if state != api.Pending {
 			w.Errorf("the delete of a post that its word still has is %q", state)
 		}
-
-		w.restart(members[0])
+		w.restart(w.from(w.writersShard().Home)[0])
 		time.Sleep(2 * time.Minute)
 		if state := must(w.reader.Delete(w.ctx, post.ID.String(), "shared")); state != api.Saved {
 			w.Errorf("after a return the delete is %q", state)
 		}
-		w.expectFlagUntilFound(text, 0, due)
+		w.expectFlagUntilFound(post.Text, 0, due)
+	})
+}
+
+// Holders finish the deletes of apps and of lost devices, so the mark cannot need the author's signature.
+func TestKnownBugAForgedMarkSavesADeleteWhoseDutyIsLost(t *testing.T) {
+	simulate(t, 24, func(w *world) {
+		post, state := w.loseTheDuty(true)
+		time.Sleep(due)
+		knownbug.Always(w.T, func() error {
+			if found, partial := w.search(w.reader, post.Text); state == api.Saved && !partial && len(found) > 0 {
+				return errors.New("a whole answer has a post whose delete was called saved")
+			}
+			return nil
+		})
+	})
+}
+
+// Two replicas call a tombstone finished before any term has it, and repair spreads that.
+func TestAForgedMarkEndsNoDutyAndSavesNoRepeat(t *testing.T) {
+	simulate(t, 24, func(w *world) {
+		members := w.from(w.writersShard().Home)
+		text := w.stubbornWord(members[:2*overlay.RoutePeers])
+		post := must(w.writersKey().Post(time.Now(), text))
+		w.plant(members[:2], shard.Entry{Shard: w.writersShard(), Record: must(w.writersKey().Tombstone(post.ID))})
+		w.plant(members[2:7], shard.Entry{Shard: w.writersShard(), Record: post})
+		w.plantOnHolders(shard.Entry{Shard: shard.Word(text).Shard, Record: post})
+		w.start()
+		time.Sleep(time.Minute)
+		w.expectRepeatToWait(post.ID.String(), text)
 	})
 }
 

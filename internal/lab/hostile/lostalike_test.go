@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/node"
 )
 
@@ -53,4 +54,37 @@ func TestALookPutsBackNoPostThatAnotherDeviceMayHaveDeleted(t *testing.T) {
 			w.Errorf("pending: %+v", pending)
 		}
 	})
+}
+
+func TestAProfileThatEveryShardLosesWaitsForItsAuthorsWord(t *testing.T) {
+	for name, wanted := range map[string]int{"confirmed": 1, "cancelled": 0} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 5, func(w *world) {
+				w.start()
+				var shards []shard.Shard
+				for _, term := range shard.TermsOf(must(w.writersKey().Profile(1, "heron", "", ""))) {
+					shards = append(shards, term.Shard)
+				}
+				loseAll := w.snapshot(shards...)
+				must(w.writer.SetProfile(w.ctx, api.ProfileDraft{Username: "heron"}))
+				time.Sleep(3 * due)
+				loseAll()
+				time.Sleep(2 * time.Minute)
+				held := must(w.writer.Pending(w.ctx))
+				if len(held) != 1 || held[0].Held != api.ByLoss || !held[0].Cancellable {
+					w.Fatalf("pending: %+v", held)
+				}
+				decide := w.writer.Cancel
+				if wanted > 0 {
+					decide = w.writer.Confirm
+				}
+				must(decide(w.ctx, held[0].ID))
+				time.Sleep(time.Minute)
+				found := must(w.reader.People(w.ctx, api.Request{Query: "heron"})).Results
+				if left := must(w.writer.Pending(w.ctx)); len(found) != wanted || len(left) > 0 {
+					w.Errorf("found %+v, and pending are %+v", found, left)
+				}
+			})
+		})
+	}
 }

@@ -15,7 +15,10 @@ import (
 const (
 	// opaqueBytes is the start of a post, up to its text. It is mostly a signature and a
 	// key, which would only spoil the text's compression.
-	opaqueBytes = 113
+	opaqueBytes = 110
+	// The bytes from alikeFrom to alikeTo are much the same in all posts, and so go with the text:
+	// the text rules, the flags and the start of the time.
+	alikeFrom, alikeTo = 97, 102
 	// maxRecords is several times what any reply holds.
 	maxRecords = 2048
 )
@@ -36,6 +39,16 @@ type packedRecords struct {
 
 var coders = sync.Pool{New: func() any { return &huff0.Scratch{Reuse: huff0.ReusePolicyNone} }}
 
+// exchangeAlike swaps those bytes with the end of the salt, which follows the opaque ones. Doing so twice undoes it.
+func exchangeAlike(record []byte) []byte {
+	const saltEnd = opaqueBytes + alikeTo - alikeFrom
+	if len(record) < saltEnd {
+		return record
+	}
+	return slices.Concat(record[:alikeFrom], record[opaqueBytes:saltEnd], record[alikeTo:opaqueBytes],
+		record[alikeFrom:alikeTo], record[saltEnd:])
+}
+
 // MarshalCBOR packs the records.
 func (r Records) MarshalCBOR() ([]byte, error) {
 	size := 0
@@ -44,6 +57,7 @@ func (r Records) MarshalCBOR() ([]byte, error) {
 	}
 	packed := packedRecords{Lengths: make([]uint16, len(r)), Opaque: make([]byte, 0, len(r)*opaqueBytes), Text: make([]byte, 0, size)}
 	for i, record := range r {
+		record = exchangeAlike(record)
 		cut := min(len(record), opaqueBytes)
 		packed.Lengths[i], packed.Opaque, packed.Text = uint16(len(record)), append(packed.Opaque, record[:cut]...), append(packed.Text, record[cut:]...)
 	}
@@ -83,7 +97,7 @@ func (r *Records) UnmarshalCBOR(encoded []byte) error {
 	for _, length := range packed.Lengths {
 		cut := min(int(length), opaqueBytes)
 		rest := int(length) - cut
-		*r, opaque, text = append(*r, slices.Concat(opaque[:cut], text[:rest])), opaque[cut:], text[rest:]
+		*r, opaque, text = append(*r, exchangeAlike(slices.Concat(opaque[:cut], text[:rest]))), opaque[cut:], text[rest:]
 	}
 	return nil
 }

@@ -25,16 +25,13 @@ var (
 )
 
 func (g *gate) serveAdmit(
-	ctx context.Context, _ peerid.Peer, request wire.Request[wire.Admit],
+	ctx context.Context, from peerid.Peer, request wire.Request[wire.Admit],
 ) (wire.Reply[wire.Ruling], error) {
 	record, at, err := parseAdmit(&request.Body)
 	if err != nil {
 		return wire.Reply[wire.Ruling]{}, err
 	}
-	rule, role, patience := g.ruleOnVersions, g.r.roleFor(ctx, at), quorum.RoundTime
-	if request.Body.Claim != nil {
-		rule = g.ruleOnClaim
-	}
+	role, patience := g.r.roleFor(ctx, at), quorum.RoundTime
 	if !role.Writes {
 		return reply(role, request.Named, false, wire.Ruling{}), nil
 	}
@@ -48,7 +45,12 @@ func (g *gate) serveAdmit(
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	ruling, err := rule(ctx, record, &request.Body, role)
+	var ruling wire.Ruling
+	if request.Body.Claim != nil {
+		ruling, err = g.ruleOnClaim(ctx, record, from.ID, &request.Body, role)
+	} else {
+		ruling, err = g.ruleOnVersions(ctx, record, &request.Body, role)
+	}
 	role = g.r.roleFor(ctx, at)
 	if !role.Writes {
 		ruling.Signature = nil
@@ -173,7 +175,7 @@ func (g *gate) checkClaim(claim *posting.Record, period uint64) error {
 
 // ruleOnClaim answers at the author's gate.
 func (g *gate) ruleOnClaim(
-	ctx context.Context, claim *posting.Record, admit *wire.Admit, role Role,
+	ctx context.Context, claim *posting.Record, from peerid.ID, admit *wire.Admit, role Role,
 ) (wire.Ruling, error) {
 	err := g.checkClaim(claim, admit.Period)
 	if err != nil {
@@ -189,7 +191,7 @@ func (g *gate) ruleOnClaim(
 	if ration := g.rationFor(claim, role); slot.Number >= ration && !role.compelled {
 		return wire.Ruling{Verdict: wire.Rationed, Vacant: ration}, nil
 	}
-	if !g.claimants.alone(claim) && admit.IfAlone {
+	if !g.claimants.alone(claim, from) && admit.IfAlone {
 		return wire.Ruling{Verdict: wire.NotAlone}, nil
 	}
 	entry := shard.Entry{Shard: shard.Author(claim.Author, shard.Claims), Record: claim}

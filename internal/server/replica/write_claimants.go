@@ -7,6 +7,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
@@ -37,11 +38,12 @@ func (c *claimants) active() *lru.Cache[posting.Key, uint64] {
 
 type claimed struct {
 	id posting.ID
+	by peerid.ID
 	at time.Time
 }
 
-// alone notes a claim, and reports whether it is the only one of its author that has come lately.
-func (c *claimants) alone(claim *posting.Record) bool {
+// alone notes a claim, and reports whether no other device has lately made one. A device does not race itself.
+func (c *claimants) alone(claim *posting.Record, by peerid.ID) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.latest == nil {
@@ -52,6 +54,6 @@ func (c *claimants) alone(claim *posting.Record) bool {
 	if !raced && len(c.latest) == maxClaimants {
 		return false
 	}
-	c.latest[claim.Author] = claimed{claim.ID, time.Now()}
-	return !raced || before.id == claim.ID
+	c.latest[claim.Author] = claimed{claim.ID, by, time.Now()}
+	return !raced || before.id == claim.ID || before.by == by
 }

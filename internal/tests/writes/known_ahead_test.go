@@ -56,3 +56,22 @@ func TestAPostDatedAheadDoesNotEscapeAnotherDevicesDelete(t *testing.T) {
 		})
 	}
 }
+
+// The post's id holds its date, and was given before the network's time could be heard.
+func TestKnownBugASlowClocksOfflinePostKeepsAnEarlyDate(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		w.Kill(phone)
+		time.Sleep(10 * time.Minute)
+		w.RestartOffline(phone, -time.Hour)
+		made, post := time.Now(), w.Pend(phone, api.Draft{Text: "storm"})
+		Offline(phone, false)
+		w.Drain(phone)
+		knownbug.Always(t, func() error {
+			if early := made.Sub(Must(phone.Receipt(w.Ctx, post.ID)).Time); early > time.Minute {
+				return fmt.Errorf("it is dated %v early", early)
+			}
+			return nil
+		})
+	})
+}

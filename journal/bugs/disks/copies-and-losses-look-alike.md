@@ -12,6 +12,6 @@ Not fixed.
 
 **What failed.** We took every identity for shared. The first and third were then gone, and a saved post that nobody had deleted stayed lost. By reading, every member's offline post would also wait for up to a day after the loss of its author's replicas.
 
-[A post on one absent replica](../purges/post-on-absent-replica-outlives-purge.md) and [looks after the first day](../cuts/no-look-after-a-day.md) have entries of their own.
+[A post on one absent replica](../../replaced/post-on-absent-replica-outlives-purge.md) and [looks after the first day](../cuts/no-look-after-a-day.md) have entries of their own.
 
 **Not a bug any more.** An app's post was said to get past a purge where its author's shard has split. `TestAChildOfAnAuthorsShardRefusesAPostFromBeforeAPurge` passes with no change.

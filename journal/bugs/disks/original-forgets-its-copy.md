@@ -4,7 +4,7 @@
 
 **How it showed.** After the copy had deleted a post, the original's receipt said `saved`. A post that was pending on the copy was published after the original's `leave`.
 
-**Cause.** [Only the copy](../purges/restore-forgets-export.md) learns that its secrets are elsewhere. The original saved no cutoff, and did not check its receipts.
+**Cause.** [Only the copy](../../replaced/restore-forgets-export.md) learns that its secrets are elsewhere. The original saved no cutoff, and did not check its receipts.
 
 **Fix.** No peer can know that it is alone. Every purge of all saves a cutoff, and every receipt of a saved post is checked.
 

@@ -6,6 +6,6 @@ Found by an independent, model-run test of the operator's tools.
 
 **Cause.** A peer trusts its own receipts if no other device has the secret. A backup cannot know what the original did afterwards.
 
-**Fix.** [A copy's identities count as shared](../purges/restore-forgets-export.md), so it asks the network.
+**Fix.** [A copy's identities count as shared](../../replaced/restore-forgets-export.md), so it asks the network.
 
 **Test.** `TestARestoredPeerKnowsThatItsSecretsMayBeElsewhere`.

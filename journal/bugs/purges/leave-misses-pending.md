@@ -1,4 +1,4 @@
-Partly replaced by [ordering purges and posts by numbers](../../decisions/purges-by-numbers.md): no clock now decides what a cutoff covers.
+Partly replaced by [ordering purges and posts by numbers](../../replaced/purges-by-numbers.md): no clock now decides what a cutoff covers.
 
 # A post that was pending on another device appeared after `leave`
 

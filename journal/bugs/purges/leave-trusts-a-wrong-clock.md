@@ -1,4 +1,4 @@
-Partly replaced by [ordering purges and posts by numbers](../../decisions/purges-by-numbers.md).
+Partly replaced by [ordering purges and posts by numbers](../../replaced/purges-by-numbers.md).
 
 # A peer that was sure of a wrong time left without deleting its posts
 

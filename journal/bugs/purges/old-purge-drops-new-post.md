@@ -1,4 +1,4 @@
-Replaced by [ordering purges and posts by numbers](../../decisions/purges-by-numbers.md).
+Replaced by [ordering purges and posts by numbers](../../replaced/purges-by-numbers.md).
 
 # A finished purge dropped a post that was made after it
 

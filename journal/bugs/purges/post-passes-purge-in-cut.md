@@ -1,4 +1,4 @@
-Replaced by [ordering purges and posts by numbers](../../decisions/purges-by-numbers.md).
+Replaced by [ordering purges and posts by numbers](../../replaced/purges-by-numbers.md).
 
 # A pending post got past a purge while a cut hid the cutoff
 

@@ -1,4 +1,4 @@
-Replaced by [ordering purges and posts by numbers](../../decisions/purges-by-numbers.md).
+Replaced by [ordering purges and posts by numbers](../../replaced/purges-by-numbers.md).
 
 # A purge stalled in a half-upgraded network
 

@@ -11,7 +11,7 @@ A gate lends only for a term that the record names, so these use the free admiss
 
 **Not chosen.** Taking a tombstone from any visitor when the replica holds its post. That does nothing for renames, or for a post that has been handed over since.
 
-**Cutoffs** were left out of restoring too, so a post that was pending on another device came out after the purge. They were restored for a while, but [that was undone](restored-cutoff-loses-kept-posts.md). Other recalls are not: they belong to deletes that are pending or cancelled.
+**Cutoffs** were left out of restoring too, so a post that was pending on another device came out after the purge. They were restored for a while, but [that was undone](../../replaced/restored-cutoff-loses-kept-posts.md). Other recalls are not: they belong to deletes that are pending or cancelled.
 
 **That would have lost posts.** A restored post passes only the purges that began over 2 s before it, so one made right after a purge would have met its restored cutoff. A replica now notes which purges the writer had heard of.
 A post that a cutoff does refuse was tried again every minute for a day, and is now done with.

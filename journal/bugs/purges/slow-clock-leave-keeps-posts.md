@@ -1,4 +1,4 @@
-Partly replaced by [ordering purges and posts by numbers](../../decisions/purges-by-numbers.md), which also signs an offline post anew.
+Partly replaced by [ordering purges and posts by numbers](../../replaced/purges-by-numbers.md), which also signs an offline post anew.
 
 # With a slow clock, `leave` deleted nothing and erased the secret
 

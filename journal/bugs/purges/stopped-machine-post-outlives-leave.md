@@ -1,4 +1,4 @@
-Replaced by [ordering purges and posts by numbers](../../decisions/purges-by-numbers.md).
+Replaced by [ordering purges and posts by numbers](../../replaced/purges-by-numbers.md).
 
 # An offline post outlives `leave` if its virtual machine was stopped meanwhile
 

@@ -1,3 +1,5 @@
+Replaced by [ids that never change](../decisions/ids-never-change.md).
+
 # A thread written offline fell apart if the clock was wrong
 
 **Found by** an independent, model-run test of the clients.

@@ -1,3 +1,5 @@
+Replaced by [purges that holders apply, by dates and epochs](../decisions/purges-by-epochs.md), which keeps only the question about a pending post.
+
 # Ordering purges and posts by numbers
 
 ## The problem

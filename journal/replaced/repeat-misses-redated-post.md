@@ -1,3 +1,5 @@
+Replaced by [ids that never change](../decisions/ids-never-change.md).
+
 # A repeat called a post deleted that showed
 
 **Found by** a model, in its work on posts that are signed anew.

@@ -1,3 +1,5 @@
+Replaced by [purges that holders apply](../decisions/purges-by-epochs.md).
+
 # A cancelled purge kept a saved post from being restored
 
 **Found by** an independent, model-run test of [restoring](purge-misses-unrestored-post.md), and by [a review](cutoff-overtakes-spared-post.md).

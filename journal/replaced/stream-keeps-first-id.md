@@ -1,6 +1,8 @@
+Replaced by [ids that never change](../decisions/ids-never-change.md).
+
 # A live search of a thread missed the replies once its post was signed anew
 
-**Found by** the fix for [replies to a first id](../cuts/reply-to-first-id-unfound.md), which left it.
+**Found by** the fix for [replies to a first id](reply-to-first-id-unfound.md), which left it.
 
 **How it showed.** A phone with a fast clock took a post offline and followed `reply:` with its id. The post was saved under another id, and the stream gave no reply to that.
 

@@ -1,3 +1,5 @@
+Replaced by [ids that never change](../decisions/ids-never-change.md).
+
 # On a laptop that had ever slept, a restart dated offline writes too early
 
 **Found by** an independent, model-run test of the fixes to writes.

@@ -1,3 +1,5 @@
+Replaced by [purges that holders apply](../decisions/purges-by-epochs.md).
+
 # A purge on a side that went on alone held no pending post
 
 **Found by** [the fix](restored-cutoff-loses-kept-posts.md) that stopped restoring cutoffs, which knew that it brought this back.

@@ -1,3 +1,5 @@
+Replaced by [ids that never change](../decisions/ids-never-change.md).
+
 # A pending delete never took effect if its post was signed anew
 
 **Found by** an independent, model-run test of the clients.

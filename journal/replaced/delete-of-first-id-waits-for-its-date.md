@@ -1,6 +1,8 @@
+Replaced by [ids that never change](../decisions/ids-never-change.md).
+
 # A post showed for an hour after another device had deleted its first id
 
-**Found by** the fix for [deletes of posts that are signed anew](../clocks/delete-misses-redated-post.md), which left it.
+**Found by** the fix for [deletes of posts that are signed anew](delete-misses-redated-post.md), which left it.
 
 **How it showed.** A phone whose clock was an hour fast took a post offline, and the laptop deleted that id. The phone saved the post under the right date, and it showed until the hour had passed.
 

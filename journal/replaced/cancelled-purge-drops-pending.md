@@ -1,3 +1,5 @@
+Replaced by [purges that holders apply](../decisions/purges-by-epochs.md).
+
 # A cancelled purge dropped its own peer's pending posts
 
 **Found by** an independent, model-run test of the clients, from the code.

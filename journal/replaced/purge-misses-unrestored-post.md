@@ -1,3 +1,5 @@
+Replaced by [purges that holders apply](../decisions/purges-by-epochs.md).
+
 # A post that only a word had outlived every purge
 
 **Found by** an independent, model-run test.

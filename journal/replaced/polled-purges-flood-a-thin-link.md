@@ -1,6 +1,8 @@
+Replaced by [purges that holders apply](../decisions/purges-by-epochs.md).
+
 # Polls without `until` began so many purges that none ended
 
-**Found by** a mistake in one of [our own tests](../../decisions/many-records-on-poor-links.md).
+**Found by** a mistake in one of [our own tests](../decisions/many-records-on-poor-links.md).
 
 **How it showed.** A program repeated its request without the reply's `until`. At 128 kbit/s the first purge, of 33 posts, had not ended after ten minutes.
 

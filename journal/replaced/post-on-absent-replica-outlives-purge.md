@@ -1,8 +1,10 @@
+Replaced by [purges that holders apply](../decisions/purges-by-epochs.md).
+
 # A post that a purge could not list shows after it
 
 Not fixed.
 
-**Found by** our own tests of [purges](../../decisions/purges-by-numbers.md).
+**Found by** our own tests of [purges](purges-by-numbers.md).
 
 **How it shows.** A pending post has reached one replica of its author's shard, which is down throughout a purge. It then shows under `from:` until its device returns. A post from a side that had retired the rest outlives the other side's purge likewise.
 

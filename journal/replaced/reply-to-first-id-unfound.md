@@ -1,3 +1,5 @@
+Replaced by [ids that never change](../decisions/ids-never-change.md).
+
 # A post's first id did not find the replies that carry it
 
 **Found by** an independent, model-run test of the fixes.

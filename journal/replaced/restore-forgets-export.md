@@ -1,3 +1,5 @@
+Replaced by [purges that holders apply](../decisions/purges-by-epochs.md).
+
 # After a restore, `leave` missed a post that was pending elsewhere
 
 Found by an independent, model-run test of the operator's tools.

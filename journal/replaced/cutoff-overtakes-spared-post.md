@@ -1,3 +1,5 @@
+Replaced by [purges that holders apply](../decisions/purges-by-epochs.md).
+
 # A cutoff that came first shut out a post that its purge had left
 
 **Found by** a model-run review of [restoring cutoffs last](purge-on-lone-side-holds-nothing.md).

@@ -1,0 +1,45 @@
+# Evidence that a delete is saved
+
+## The problem
+
+A tombstone in its author's shard, with no duty beside it, was taken to mean that its post's terms had it. That is a
+lack of evidence. If the three replicas with the duty failed, and the others had the tombstone without it, a repeated
+delete said `saved` while the post showed.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Store the author's signed word that it is done | An app's gateway cannot sign it, nor can the holders that finish for a lost phone. Every delete of an earlier release would lack it, so its repeat would stay pending for ever. |
+| Have a quorum of holders sign it | Their keys mean nothing once the set has changed, and deletes are repeated years later. |
+| **Mark the tombstone that is not finished** | Chosen. The end state is the old one, so terms, readers, rechecks and stored tombstones needed no change, and repair spreads it for nothing. |
+
+The mark is a byte that the signature does not cover. A hostile holder can take it off, and repair then spreads that.
+But no duty ends for it, and a holder that has the duty still shows the post to a repeat, which then clears the terms
+itself. So a lie works only where the old design failed with no liar. That stays a known issue.
+
+## What it costs
+
+Twenty deletes of posts of six words, from a client 45 ms from 20 members, in virtual time:
+
+| | Median | The client's upload |
+|---|--:|--:|
+| Before | 694 ms | 21.7 kB |
+| Finishing before the reply | 918 ms | 24.5 kB |
+| Finishing after it | 692 ms | 24.5 kB |
+
+The second row was the first version. Nothing needs the wait: until the finished tombstone is written, the holders
+keep their duty, and finish it themselves.
+
+## Repeats on a slow link
+
+On a link on which no delete ends within its 2 s, a caller who polls by repeating would never see `saved`. So the end
+of a delete was kept for five minutes, and told once. Now a repeat always goes to the network, and says `saved` after
+its 2 s if this run of the peer has seen that delete through, and has not met the post since.
+
+## An import's edit
+
+A delete names one version, and an import on another device may publish the next while the delete is pending. So a
+delete that has waited lists its post's second before it ends, and deletes the later edits with the same mark of their
+source. If it knows only the id, it asks about each edited post of that second. Edits that its own peer made are left:
+that is how an import replaces a post. Two rows without marks cannot be told from two posts, so they are left too.
