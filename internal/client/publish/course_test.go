@@ -64,7 +64,7 @@ func TestCourseTranscripts(t *testing.T) {
 		"a post after a purge":     {aPost, begin + "slot, commit, all: cut off, heed," + begin + "cut off, heed"},
 		"a post deleted elsewhere": {aPost, begin + "slot, commit, all: deleted," + begin + "free, commit, open"},
 		"a delete": {
-			aDelete, begin + "free for its post, commit, open, terms, author, all, follow up" + end,
+			aDelete, begin + "free for its post, commit, open, all, follow up" + end,
 		},
 		"a repeated delete":         {aDelete, begin + "finished, commit, terms, author, all, follow up" + end},
 		"a repeat with no evidence": {aDelete, begin + "free, await post, rest"},

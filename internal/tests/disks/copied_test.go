@@ -159,7 +159,7 @@ func TestThePurgeOfAnOriginalStopsAPostThatIsPendingOnItsCopy(t *testing.T) {
 func TestASnapshotOfACancelledLeavingSparesLaterPosts(t *testing.T) {
 	InWorld(t, 6, 100, func(t *testing.T, w *World) {
 		phone := w.Phone()
-		w.Save(phone, api.Draft{Text: "tide"})
+		first := w.Save(phone, api.Draft{Text: "tide"})
 		laptop := w.LaptopOf(phone)
 		Offline(phone, true)
 		begun := Must(phone.DeletePosts(w.Ctx, api.Purge{All: true, Leave: true}))
@@ -173,7 +173,7 @@ func TestASnapshotOfACancelledLeavingSparesLaterPosts(t *testing.T) {
 		phone.Disk = snapshot
 		w.Start(phone)
 		time.Sleep(time.Minute)
-		w.ExpectShown("tide", later)
+		w.ExpectShown("tide", first, later)
 		if pending := Must(phone.Pending(w.Ctx)); len(pending) != 1 || pending[0].Waiting != api.ForConfirmation {
 			t.Errorf("pending are %+v", pending)
 		}
@@ -181,7 +181,7 @@ func TestASnapshotOfACancelledLeavingSparesLaterPosts(t *testing.T) {
 		w.Kill(phone)
 		w.Start(phone)
 		time.Sleep(time.Minute)
-		w.ExpectShown("tide", later)
+		w.ExpectShown("tide", first, later)
 		w.Purge(phone, api.Purge{All: true, Leave: true, Until: begun.Until})
 		time.Sleep(Due)
 		w.ExpectShown("tide")

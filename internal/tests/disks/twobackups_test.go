@@ -154,6 +154,10 @@ func TestKnownBugASnapshotThatNobodyNoticesHidesAPost(t *testing.T) {
 			}
 			c.Start(third)
 			time.Sleep(2 * time.Minute)
+			if Must(third.Receipt(c.Ctx, saved.ID)).Held == api.ByLoss {
+				Must(third.Confirm(c.Ctx, saved.ID))
+				time.Sleep(Due)
+			}
 			c.Expect("beacon", saved)
 		})
 		return bug

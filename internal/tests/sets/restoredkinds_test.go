@@ -221,6 +221,7 @@ func TestAPostThatFollowsAPurgeAtOnceIsRestored(t *testing.T) {
 	inSecession(t, func(s *secession) {
 		as := s.author(s.livesFar).Name
 		s.partForADay()
+		s.Save(s.writer, api.Draft{Text: "calm", As: as}) // so that it has found its contacts, and is online
 		go func() { _, _ = s.writer.DeletePosts(s.Ctx, api.Purge{All: true, As: as}) }()
 		time.Sleep(posting.ClockSlack * 9 / 10)
 		post := s.Save(s.writer, api.Draft{Text: "west", As: as})

@@ -38,7 +38,8 @@ func TestPostsThatAreBackdatedToBeforeAPurgeAreRestored(t *testing.T) {
 		writer := c.AddOutsider()
 		c.Save(writer, api.Draft{Text: "regret"})
 		c.Purge(writer, api.Purge{All: true})
-		_, _, heal := retireTheRest(c, writer, true)
+		three, _, heal := retireTheRest(c, writer, true)
+		c.AcceptLoss(three) // a backdated post waits while its author's shard is flagged
 		var posts []api.Receipt
 		for i, word := range Numbered("west", 12) {
 			posts = append(posts, c.Save(writer, api.Draft{Text: word, Time: time.Now().AddDate(0, 0, -1-i)}))
