@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/murmur-search/murmur"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // machines are three peers on real folders.
@@ -71,6 +72,7 @@ func (m *machines) report(code string) bool {
 }
 
 func TestFoldersThatAreMovedTogetherAndMarkedLatestAnswerWhole(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := movedMachines(t)
 	m.markLatest()
@@ -81,6 +83,7 @@ func TestFoldersThatAreMovedTogetherAndMarkedLatestAnswerWhole(t *testing.T) {
 }
 
 func TestFoldersCanBeMarkedLatestAfterTheyHaveRunAsBackups(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := movedMachines(t)
 	m.start()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // refused expects a start to fail with a message that keeps any invitation to itself.
@@ -22,6 +23,7 @@ func refused(t *testing.T, cfg murmur.Config, says string) {
 }
 
 func TestOnlyTheInvitedJoinAClosedNetwork(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	ctx := t.Context()
 	founder := start(t, murmur.Config{Dir: t.TempDir(), Closed: true})

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 const loopback = "127.0.0.1:0"
@@ -88,6 +89,7 @@ func TestABadConfigIsRefusedBeforeAnythingIsWritten(t *testing.T) {
 }
 
 func TestAFolderIsOnePeerAtATimeAndTheSameOneAgain(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	ctx, cfg := t.Context(), murmur.Config{Dir: t.TempDir(), Listen: loopback}
 	peer := start(t, cfg)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/murmur-search/murmur/internal/data/text"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 func writeFile(t *testing.T, name, content string) string {
@@ -179,6 +180,7 @@ func (e *endless) Read(p []byte) (int, error) {
 }
 
 func TestEveryFormatStreams(t *testing.T) {
+	long.Test(t)
 	const records = 20000
 	enough := errors.New("enough")
 	for start, record := range map[string]string{

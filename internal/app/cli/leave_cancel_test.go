@@ -7,6 +7,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/app/httpapi"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // leavingPeer has the removal of a profile pending for two looks. The profile shows afterwards if that was cancelled.
@@ -53,6 +54,7 @@ func (p *leavingPeer) RemoveIdentity(context.Context, string) error {
 }
 
 func TestLeavingKeepsTheSecretIfTheProfilesRemovalIsCancelled(t *testing.T) {
+	long.Test(t)
 	for _, peer := range []*leavingPeer{{}, {cancelled: true}, {refusal: api.ErrConflict}} {
 		stays := peer.cancelled || peer.refusal != nil
 		server := servePeer(t, httpapi.Handler(httpapi.Config{Peer: peer, Token: "token"}))

@@ -5,9 +5,12 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 func TestAStalledPeerAtAGivenAddressEndsTheCommand(t *testing.T) {
+	long.Test(t)
 	peer := servePeer(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
 	defer peer.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*probeTimeout)

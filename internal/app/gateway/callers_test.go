@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // admitted counts how many of a flood of requests get in. None of them ends.
@@ -28,6 +29,7 @@ func admitted(c *callers, method, target, from string, forwarded ...string) (cou
 }
 
 func TestEachCallerHasItsOwnLimits(t *testing.T) {
+	long.Test(t)
 	synctest.Test(t, func(t *testing.T) {
 		const get, search = http.MethodGet, "/v1/search?q=storm"
 		c := newCallers(nil)

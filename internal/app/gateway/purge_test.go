@@ -6,6 +6,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/lab/world"
 )
@@ -33,6 +34,7 @@ func thin(bitsPerSecond int) simnet.Link {
 }
 
 func TestOldCutoffsDoNotStopAnAppsPurge(t *testing.T) {
+	long.Test(t)
 	world.InWorld(t, 7, 10000, func(t *testing.T, w *world.World) {
 		if err := purgeAfter(w, 120, thin(512_000)); err != nil {
 			t.Error(err)
@@ -42,6 +44,7 @@ func TestOldCutoffsDoNotStopAnAppsPurge(t *testing.T) {
 
 // A gateway has 20 s to prepare a write, and each try reads all cutoffs anew.
 func TestKnownBugOldCutoffsStopAnAppsPurgeOnAGatewayWithAThinLink(t *testing.T) {
+	long.Test(t)
 	world.InWorld(t, 7, 10000, func(t *testing.T, w *world.World) {
 		err := purgeAfter(w, 150, thin(64_000))
 		knownbug.Always(t, func() error { return err })

@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/disk/metakey"
 	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
 )
@@ -89,6 +90,7 @@ func TestAGatewayThatMakesRoomLosesNoPendingWriteAndDoublesNoPost(t *testing.T) 
 }
 
 func TestHeldPostsGiveUpTheirPlacesInAFullOutbox(t *testing.T) {
+	long.Test(t)
 	world.InWorld(t, 5, 2000, func(t *testing.T, w *world.World) {
 		peer := w.Phone()
 		gateway := newThrifty(peer.Node, newCallers(nil))
@@ -117,6 +119,7 @@ func TestHeldPostsGiveUpTheirPlacesInAFullOutbox(t *testing.T) {
 }
 
 func TestHeldPostsDoNotLockTheirCallerOut(t *testing.T) {
+	long.Test(t)
 	world.InWorld(t, 5, 2000, func(t *testing.T, w *world.World) {
 		peer := w.Phone()
 		app, from := guest(w, newThrifty(peer.Node, newCallers(nil)), 0)

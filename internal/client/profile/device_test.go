@@ -8,6 +8,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // device drives a Device as the outbox does. Each of its steps is one that others can come between.
@@ -165,6 +166,7 @@ func (s *story) act(settles bool) {
 }
 
 func TestEachEditIsMadeOrCancelledOrReplacedByItsOwnDevice(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(5000) {
 		s := &story{
 			T: t, rng: rand.New(rand.NewPCG(seed, 1)), asked: map[string]int{}, owner: map[string]*device{},

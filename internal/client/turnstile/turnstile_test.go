@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 var start = time.Unix(1e9, 0)
@@ -102,6 +104,7 @@ func (p *sharedPeer) offer(rate float64, seconds int) (whole, refused int) {
 }
 
 func TestMoreLoadIsNeverMuchLessWorkAndPassesAtOnce(t *testing.T) {
+	long.Test(t)
 	const seconds = 30
 	for _, capacity := range []float64{33, 80, 200, 1000} {
 		// A smaller overload of a slow peer makes no crowd.

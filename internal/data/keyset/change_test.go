@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 const label = posting.MutesLabel
@@ -259,6 +260,7 @@ func (c *crossing) check() {
 }
 
 func TestCrossingChangesLoseNoKeyAndBringNoneBack(t *testing.T) {
+	long.Test(t)
 	var wanted, unwanted, void int
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

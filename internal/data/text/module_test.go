@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // A verdict is what a peer makes of a query and a post.
@@ -66,6 +68,7 @@ func (v verdicts) checkInModule(t *testing.T) (caught float64) {
 }
 
 func TestTheJavaScriptModulePassesEveryMatch(t *testing.T) {
+	long.Test(t)
 	var v verdicts
 	for _, c := range matchCases {
 		for _, query := range slices.Concat(c.finds, c.misses) {
@@ -103,6 +106,7 @@ func TestTheJavaScriptModuleRejectsWhatLacksAWordOrAnAuthor(t *testing.T) {
 }
 
 func TestTheJavaScriptModuleReadsPlainQueriesAsAPeerDoes(t *testing.T) {
+	long.Test(t)
 	var v verdicts
 	r := rand.New(rand.NewPCG(1, 2))
 	word := func() string { return []string{"", "#"}[r.IntN(2)] + fewWords[r.IntN(4)] }
@@ -116,6 +120,7 @@ func TestTheJavaScriptModuleReadsPlainQueriesAsAPeerDoes(t *testing.T) {
 }
 
 func TestTheJavaScriptModulePassesTheMatchesOfOddQueries(t *testing.T) {
+	long.Test(t)
 	v := verdicts{{Query: "from:ana", matches: true}, {Query: "storm -from:bob", Text: "storm", matches: true}}
 	r := rand.New(rand.NewPCG(1, 2))
 	for query, post := range map[string]string{"abcd": "ab\u3164cd", `"ab cd"`: "ab \u3164cd", "ab": "ab\u212a"} {
@@ -208,6 +213,7 @@ func TestTheJavaScriptModuleTakesNoPartOfAWordInAnySpacedScript(t *testing.T) {
 }
 
 func TestTheJavaScriptModulePassesTheOtherSpellingsOfAnyScript(t *testing.T) {
+	long.Test(t)
 	var v verdicts
 	r := rand.New(rand.NewPCG(1, 2))
 	soup := strings.Split("كتب|كتب|خان|ال|و|ب|لل|ة|ه|ى|ي|м|я|n|t|1|200|'|’|\u200c|\u200c|\u200b|\u064e|"+
@@ -227,6 +233,7 @@ func TestTheJavaScriptModulePassesTheOtherSpellingsOfAnyScript(t *testing.T) {
 }
 
 func TestTheJavaScriptModuleExcludesLinksAndMentionsAsAPeerDoes(t *testing.T) {
+	long.Test(t)
 	var v verdicts
 	r := rand.New(rand.NewPCG(1, 2))
 	soup := strings.Split("ana|ana|ana|c|org|.org|.js|.de|www.|https://|1|雨|я|@|@|#|$|+|.|-|_|/|(|!|?|'", "|")
@@ -258,6 +265,7 @@ func TestTheJavaScriptModuleTakesNoPartOfANumberOrASyllable(t *testing.T) {
 
 // The runtime's Unicode may be newer than a peer's tables.
 func TestTheJavaScriptModuleReadsEveryCharacterAsAPeerDoes(t *testing.T) {
+	long.Test(t)
 	var v verdicts
 	for r := rune(0x80); r < 0x20000; r++ {
 		if _, known := lookUp(r); r%16 == 0 || r < 0x3400 || !known && r%4 == 0 {
@@ -269,6 +277,7 @@ func TestTheJavaScriptModuleReadsEveryCharacterAsAPeerDoes(t *testing.T) {
 }
 
 func TestTheJavaScriptModuleMatchesWordsExactlyAsAPeerDoes(t *testing.T) {
+	long.Test(t)
 	var v verdicts
 	r := rand.New(rand.NewPCG(5, 6))
 	for _, soup := range []string{

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // The first release read a post once, and a query by its letters. Its posts are stored under
@@ -52,6 +54,7 @@ next:
 // The one exception is meant: "$cat", "c++", "@ana" and "a.org" no longer find what only looks like
 // them. Such a query must still find every post that holds it as a word of its own.
 func TestStoredPostsStayFindable(t *testing.T) {
+	long.Test(t)
 	pieces := strings.Fields("a c don t s im it we ll www org js https 1 20 200 ال و ب مطر ة ه ى خانه ﷺ ½ ね こ ネ コ ー 猫 👍 " +
 		"' ' . . , - @ # $ + / :// ?utm_x= \u200c \u064e")
 	random := rand.New(rand.NewPCG(3, 4))

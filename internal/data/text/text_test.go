@@ -7,6 +7,8 @@ import (
 	"testing"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 func TestTerms(t *testing.T) {
@@ -29,6 +31,7 @@ func TestTerms(t *testing.T) {
 // fails after a change of toolchain or of x/text, restore the old behaviour; if
 // the rules were changed on purpose, raise Version.
 func TestTermsOfEveryCharacterArePinned(t *testing.T) {
+	long.Test(t)
 	digests := map[int]string{1: "920acc068c6ae7528b81105d1f2870221c283dfdb962645fea3b30405d6df094"}
 	const secondReadings = "18155ce62f3022b94a935eea16c838978fa9614927afc60dd6829fb1b5c05b77"
 	hash, secondHash := sha256.New(), sha256.New()

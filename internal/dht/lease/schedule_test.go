@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // These tests play the faults of model/lease.pml against the real State, with sets of five, clocks
@@ -243,6 +244,7 @@ func (s *simulation) expectRecovery(t *testing.T, seed uint64) {
 const schedules = 60
 
 func TestNoAnswerLacksAWriteWhileViewsDisagree(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range uint64(schedules) {
 		s := newSimulation(seed)
@@ -252,6 +254,7 @@ func TestNoAnswerLacksAWriteWhileViewsDisagree(t *testing.T) {
 }
 
 func TestNoAnswerLacksAWriteThroughRestartsAndAnOldDisk(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range uint64(schedules) {
 		s := newSimulation(seed)
@@ -271,6 +274,7 @@ func TestNoAnswerLacksAWriteThroughRestartsAndAnOldDisk(t *testing.T) {
 }
 
 func TestAnswersAreFlaggedFromAReformingUntilTheLostReturn(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range uint64(schedules) {
 		s := newSimulation(seed)

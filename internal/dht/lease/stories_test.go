@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // These stories play sets of nine voters against the real State. Most replicas of a set are cut off again and
@@ -266,10 +267,12 @@ func tellStories(t *testing.T, prepare func(s *story) (fault func(i int))) {
 }
 
 func TestVotersGoOnWithoutMostReplicasAndNoAnswerIsWrong(t *testing.T) {
+	long.Test(t)
 	tellStories(t, func(*story) func(int) { return nil })
 }
 
 func TestVotersBearRestartsAndAnOldDisk(t *testing.T) {
+	long.Test(t)
 	tellStories(t, func(s *story) func(int) {
 		unlucky := s.rng.IntN(ring.Voters)
 		backup := s.peers[unlucky]
@@ -287,6 +290,7 @@ func TestVotersBearRestartsAndAnOldDisk(t *testing.T) {
 }
 
 func TestAVoterThatInventsSetsLeavesNoDoubt(t *testing.T) {
+	long.Test(t)
 	tellStories(t, func(s *story) func(int) {
 		liar := s.rng.IntN(ring.Voters)
 		// The living can close this set, and nobody can copy it.
@@ -306,6 +310,7 @@ func TestAVoterThatInventsSetsLeavesNoDoubt(t *testing.T) {
 
 // At the heal, voters restart, and the stand-ins that are pushed out forget the range.
 func TestAReformedSetSavesAgainOnceItsVotersAnswer(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range *stories {
 		s := newStory(seed)
@@ -329,6 +334,7 @@ func TestAReformedSetSavesAgainOnceItsVotersAnswer(t *testing.T) {
 }
 
 func TestTheStoriesCatchEachBrokenRule(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, breakRule := range map[string]func(*story){
 		"debts are not passed on": func(s *story) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/dht/standing"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 )
 
@@ -24,6 +25,7 @@ func (p *peer) distant() (entries []*entry) {
 }
 
 func TestANapReachesDistantTablesWithoutItsVotes(t *testing.T) {
+	long.Test(t)
 	simulate(t, 51, func(w *world) {
 		w.wide()
 		sleeper, rest := w.peers[0], w.peers[1:]
@@ -48,6 +50,7 @@ func TestANapReachesDistantTablesWithoutItsVotes(t *testing.T) {
 }
 
 func TestFalseHintsRemoveOnlyTheSilentAndOnlyForAWhile(t *testing.T) {
+	long.Test(t)
 	simulate(t, 52, func(w *world) {
 		w.wide()
 		p := w.peers[0]
@@ -68,6 +71,7 @@ func TestFalseHintsRemoveOnlyTheSilentAndOnlyForAWhile(t *testing.T) {
 }
 
 func TestASplitOfWideTablesHeals(t *testing.T) {
+	long.Test(t)
 	simulate(t, 53, func(w *world) {
 		w.wide()
 		a, b := w.peers[:len(w.peers)*55/100], w.peers[len(w.peers)*55/100:]
@@ -95,6 +99,7 @@ func TestMotionsArriveInAnyOrder(t *testing.T) {
 }
 
 func TestARefutationStaysNearItsMember(t *testing.T) {
+	long.Test(t)
 	simulate(t, 54, func(w *world) {
 		w.rules.Wide = true
 		w.prepared(4*distantRanks, 0)

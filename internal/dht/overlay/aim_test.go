@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/net/transport"
 )
@@ -52,6 +53,7 @@ func (s *stranger) records(n int) (facts []Fact) {
 }
 
 func TestABystanderGetsAtMostThreeTimesAStrangersBytes(t *testing.T) {
+	long.Test(t)
 	everything := Exchange{Span: Span{Parts: 1}, Wanted: 1, Limit: maxFacts}
 	for name, ask := range map[string]func(*stranger){
 		"a test of its own address": func(s *stranger) { send(s, ReachMethod, Reach{}) },

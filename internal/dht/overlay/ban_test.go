@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/dht/jury"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 func TestTermsDoubleAcrossAJurorsRestarts(t *testing.T) {
+	long.Test(t)
 	simulate(t, 38, func(w *world) {
 		w.quiet = true
 		w.prepared(7, 0)

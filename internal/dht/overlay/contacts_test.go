@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 )
 
@@ -43,6 +44,7 @@ func findRoutes(clients []*peer) error {
 }
 
 func TestIdleClientsFollowTheReplacementOfEveryMember(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			simulate(t, 50+seed, func(w *world) {
@@ -76,6 +78,7 @@ func TestIdleClientsFollowTheReplacementOfEveryMember(t *testing.T) {
 }
 
 func TestAClientWhoseContactsAreAllGoneGoesByItsSeed(t *testing.T) {
+	long.Test(t)
 	for _, size := range []int{12, 40} {
 		for _, restarts := range []bool{false, true} {
 			t.Run(fmt.Sprint(size, " members, restarting ", restarts), func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/dht/jury"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 func (w *world) resignationOf(key ed25519.PrivateKey, self peerid.Peer, incarnation uint64) Fact {
@@ -69,6 +70,7 @@ func TestKeysThatNeverWereMembersNeitherSignNorVote(t *testing.T) {
 }
 
 func TestADepartedMemberSignsOnlyForAWhile(t *testing.T) {
+	long.Test(t)
 	simulate(t, 37, func(w *world) {
 		w.prepared(7, 1)
 		judge, leaver, client := w.peers[0], w.peers[1], w.peers[7]
@@ -106,6 +108,7 @@ func TestADepartedMemberSignsOnlyForAWhile(t *testing.T) {
 
 // A far record is admitted without proof, so a stranger must have no way to make one of its own far.
 func TestAPushedRecordIsNeverAdmittedWithoutProof(t *testing.T) {
+	long.Test(t)
 	simulate(t, 38, func(w *world) {
 		w.prepared(60, 1)
 		judge, client := w.peers[0], w.peers[60]

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/dht/standing"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 )
 
@@ -43,6 +44,7 @@ func knowTheyAreOut(w *world, peers []*peer) func() error {
 }
 
 func TestSilentPeersAreEvicted(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct{ size, lost int }{{3, 1}, {5, 2}, {40, 8}} {
 		t.Run(fmt.Sprint(c.lost, " of ", c.size), func(t *testing.T) {
 			simulate(t, 11, func(w *world) {
@@ -66,6 +68,7 @@ func TestSilentPeersAreEvicted(t *testing.T) {
 }
 
 func TestStallsCostNothing(t *testing.T) {
+	long.Test(t)
 	simulate(t, 12, func(w *world) {
 		w.prepared(40, 0)
 		holdBack(w.peers)
@@ -79,6 +82,7 @@ func TestStallsCostNothing(t *testing.T) {
 }
 
 func TestSleeperLearnsOfItsEviction(t *testing.T) {
+	long.Test(t)
 	for _, nap := range []time.Duration{30 * time.Second, forgetAfter + 2*time.Minute} {
 		t.Run(nap.String(), func(t *testing.T) {
 			simulate(t, 13, func(w *world) {
@@ -114,6 +118,7 @@ func TestFlappingPeerWaitsLonger(t *testing.T) {
 }
 
 func TestSmallSideOfACutStops(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct{ size, small int }{{5, 2}, {12, 1}, {60, 14}} {
 		t.Run(fmt.Sprint(c.small, " of ", c.size), func(t *testing.T) {
 			simulate(t, 15, func(w *world) {
@@ -138,6 +143,7 @@ func TestSmallSideOfACutStops(t *testing.T) {
 }
 
 func TestSplitHeals(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		size int
 		cut  time.Duration
@@ -175,6 +181,7 @@ func TestSplitHeals(t *testing.T) {
 }
 
 func TestNobodyDropsOutOfASplitThatHealsAfterARestart(t *testing.T) {
+	long.Test(t)
 	simulate(t, 20, func(w *world) {
 		w.prepared(20, 0)
 		a, b := w.peers[:11], w.peers[11:]
@@ -231,6 +238,7 @@ func TestAMajorityStartsOverAfterADay(t *testing.T) {
 }
 
 func TestChurnStaysWhole(t *testing.T) {
+	long.Test(t)
 	simulate(t, 19, func(w *world) {
 		w.prepared(50, 0)
 		live := slices.Clone(w.peers)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/dht/standing"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // splitThenGrow loses five of twelve for good, and lets newcomers join the rest.
@@ -61,6 +62,7 @@ func (w *world) retireAllBut(side, told []*peer) {
 }
 
 func TestLostNewcomersCanBeRetiredToo(t *testing.T) {
+	long.Test(t)
 	simulate(t, 21, func(w *world) {
 		old, newcomers := splitThenGrow(w)
 		time.Sleep(2 * time.Minute)
@@ -79,6 +81,7 @@ func TestLostNewcomersCanBeRetiredToo(t *testing.T) {
 }
 
 func TestTheEndOfADayDoesNotFreeTheSmallSideOfANewCut(t *testing.T) {
+	long.Test(t)
 	for _, restart := range []bool{false, true} {
 		t.Run(fmt.Sprint("restart ", restart), func(t *testing.T) {
 			simulate(t, 22, func(w *world) {
@@ -104,6 +107,7 @@ func TestTheEndOfADayDoesNotFreeTheSmallSideOfANewCut(t *testing.T) {
 }
 
 func TestSurvivorsThatAreToldApartAgree(t *testing.T) {
+	long.Test(t)
 	for _, left := range []int{2, 3, 4, 5} {
 		t.Run(fmt.Sprint(left, " of 16"), func(t *testing.T) {
 			simulate(t, 18, func(w *world) {
@@ -127,6 +131,7 @@ func TestSurvivorsThatAreToldApartAgree(t *testing.T) {
 
 // The last survivor's table is full of members that the others have given up, so no census of its own is decided early.
 func TestASurvivorThatBorrowsAmongTheDeadKeepsItsStandingAndEvictsThem(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(5) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			simulate(t, seed, func(w *world) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/dht/standing"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/net/transport"
 )
@@ -118,6 +119,7 @@ func TestDeadAndForgedRecordsStayOut(t *testing.T) {
 }
 
 func TestEntriesThatOthersLackAreDropped(t *testing.T) {
+	long.Test(t)
 	simulate(t, 34, func(w *world) {
 		w.prepared(60, 0)
 		members, p := slices.Clone(w.peers), w.peers[0]

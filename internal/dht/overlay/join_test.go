@@ -11,6 +11,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/dht/standing"
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/net/transport"
@@ -74,6 +75,7 @@ func (w *world) startTwoHundred() (members, hidden []*peer) {
 
 // With the usual loss it shows too seldom for a test.
 func TestKnownBugTheLastOfManyJoinsAfterEightSeconds(t *testing.T) {
+	long.Test(t)
 	knownbug.InOneOf(t, 50, func(t *testing.T) (bug error) {
 		simulate(t, 3, func(w *world) {
 			w.startTwoHundred()
@@ -91,6 +93,7 @@ func TestKnownBugTheLastOfManyJoinsAfterEightSeconds(t *testing.T) {
 }
 
 func TestManyJoinAtOnce(t *testing.T) {
+	long.Test(t)
 	simulate(t, 3, func(w *world) {
 		members, hidden := w.startTwoHundred()
 		w.await("all to join", 15*time.Second, func() error { return joined(w.peers) })
@@ -137,6 +140,7 @@ func TestAJoinerGoesOnIfItsOnlySeedDiesJustAfterItsGreeting(t *testing.T) {
 }
 
 func TestFirstJoinerBehindNATResigns(t *testing.T) {
+	long.Test(t)
 	simulate(t, 5, func(w *world) {
 		members := w.grow(1, false)
 		hidden := w.grow(1, true)

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/net/reach"
 )
 
 // A joiner soon has sent to many members. Three tests in a row that meet only those would have it store on trust.
 func TestATestOfReachabilityLooksForAStranger(t *testing.T) {
+	long.Test(t)
 	simulate(t, 41, func(w *world) {
 		w.quiet = true
 		w.prepared(60, 1)
@@ -28,6 +30,7 @@ func TestATestOfReachabilityLooksForAStranger(t *testing.T) {
 }
 
 func TestAWideTableAmongNarrowOnesLearnsOfItsFarEndSoon(t *testing.T) {
+	long.Test(t)
 	simulate(t, 42, func(w *world) {
 		w.quiet = true
 		w.prepared(160, 0)

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // Beyond the near view a record is taken on one partner's word, and routes name whoever is listed.
 func TestKnownBugAMadeUpMemberIsListedAtAVictimsAddress(t *testing.T) {
+	long.Test(t)
 	simulate(t, 34, func(w *world) {
 		w.prepared(60, 0)
 		liar, others := w.peers[0], slices.Clone(w.peers[1:])

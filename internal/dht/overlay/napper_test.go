@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/dht/standing"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 )
 
 func TestFrequentNappersAreNotKeptOutWhileManyAre(t *testing.T) {
+	long.Test(t)
 	simulate(t, 61, func(w *world) {
 		w.prepared(10, 0)
 		for range 8 {

@@ -9,11 +9,13 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/net/transport"
 )
 
 func TestDistantTablesFollowANapWithoutFetchingARecord(t *testing.T) {
+	long.Test(t)
 	simulate(t, 55, func(w *world) {
 		w.rules.Wide = true
 		var brought sync.Map // the sleeper's own voters get the record with its ballot
@@ -73,6 +75,7 @@ func (p *peer) lacks(entries []*entry) (places []ring.Position) {
 }
 
 func TestALyingPartnerTakesOneMemberAtMostFromARoute(t *testing.T) {
+	long.Test(t)
 	simulate(t, 56, func(w *world) {
 		w.rules.Wide = true
 		w.prepared(4*distantRanks, 0)

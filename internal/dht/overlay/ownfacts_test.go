@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/net/transport"
 )
 
 func TestAMemberBelievesInItsEvictionOnlyOnTheWordOfThreeMembers(t *testing.T) {
+	long.Test(t)
 	const outsider = 10
 	outsiders := []int{outsider, outsider + 1, outsider + 2}
 	for name, c := range map[string]struct {

@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/base/codec"
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/net/transport"
 )
 
@@ -28,6 +29,7 @@ func serveTickets(p *peer) {
 func letterBytesSent(p *peer) uint64 { return p.ep.Stats().BytesSent[transport.Search] }
 
 func TestAMadeUpMemberDrawsNoPageToAVictim(t *testing.T) {
+	long.Test(t)
 	simulate(t, 34, func(w *world) {
 		w.prepared(60, 0)
 		liar, others, drawn := w.peers[0], slices.Clone(w.peers[1:]), 0

@@ -9,6 +9,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/dht/standing"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/net/transport"
 )
@@ -37,6 +38,7 @@ func (w *world) checkRoutes(from *peer, members []*peer, lookups int) float64 {
 }
 
 func TestRoutesInALargeNetwork(t *testing.T) {
+	long.Test(t)
 	simulate(t, 21, func(w *world) {
 		w.quiet = true
 		w.prepared(400, 1)
@@ -62,6 +64,7 @@ func TestRoutesInALargeNetwork(t *testing.T) {
 }
 
 func TestColdTableStillRoutes(t *testing.T) {
+	long.Test(t)
 	simulate(t, 22, func(w *world) {
 		w.quiet = true
 		w.prepared(300, 1)
@@ -78,6 +81,7 @@ func TestColdTableStillRoutes(t *testing.T) {
 }
 
 func TestRoutesAvoidSleepersAndLiars(t *testing.T) {
+	long.Test(t)
 	simulate(t, 23, func(w *world) {
 		w.quiet = true
 		w.prepared(200, 1)
@@ -145,6 +149,7 @@ func tagsOf(ids []peerid.ID) (tags []peerid.Tag) {
 }
 
 func TestVouch(t *testing.T) {
+	long.Test(t)
 	simulate(t, 26, func(w *world) {
 		w.prepared(30, 1)
 		pos := w.position()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/dht/standing"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // forgetContacts leaves each peer only the contacts that are on its side, as when the others have been replaced.
@@ -20,6 +21,7 @@ func forgetContacts(peers []*peer) {
 }
 
 func TestSidesThatGaveEachOtherUpMeetWhenTheCutHeals(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		members, apart int
 		restart        bool

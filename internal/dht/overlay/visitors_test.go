@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // timeAmongVisitors has members with wrong clocks come and go, and returns the first error in the time of those who stay.
@@ -40,6 +42,7 @@ func (w *world) timeAmongVisitors(members int, clientWrongBy time.Duration) erro
 }
 
 func TestThreeMembersAndAClientKeepTheTimeAmongVisitors(t *testing.T) {
+	long.Test(t)
 	for _, wrongBy := range []time.Duration{0, time.Hour} {
 		t.Run(fmt.Sprint(wrongBy), func(t *testing.T) {
 			simulate(t, 16, func(w *world) {

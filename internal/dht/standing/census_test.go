@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 func TestOneSideWithALevelCutsOffAllOthers(t *testing.T) {
@@ -21,6 +23,7 @@ func TestOneSideWithALevelCutsOffAllOthers(t *testing.T) {
 
 // TestSamplesRarelyMislead plays the stopping rule against sides of a large cut.
 func TestSamplesRarelyMislead(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	rng := rand.New(rand.NewPCG(1, 2))
 	voters := make([]voter, fullSample)
@@ -58,6 +61,7 @@ func TestSamplesRarelyMislead(t *testing.T) {
 }
 
 func TestAQuickCensusDoesNotFindASideOfASplitWhole(t *testing.T) {
+	long.Test(t)
 	w := newWorld(t, 100, 1)
 	larger := w.peers[:58]
 	w.cut(larger)

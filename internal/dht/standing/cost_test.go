@@ -3,6 +3,8 @@ package standing
 import (
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // crowdedWorld has just gained a seventh more members, as when all sleepers wake. Each table has some share of those.
@@ -23,6 +25,7 @@ func crowdedWorld(t *testing.T, size int, share float64) (w *world, elders []*pe
 }
 
 func TestACensusAsksFewMoreForTheSakeOfItsMotions(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		share        float64
 		most, seated int
@@ -39,6 +42,7 @@ func TestACensusAsksFewMoreForTheSakeOfItsMotions(t *testing.T) {
 }
 
 func TestALargeCensusIsASampleEvenIfItsTableHoldsEveryone(t *testing.T) {
+	long.Test(t)
 	w := grownWorld(t, exactFrom+1)
 	p := w.peers[0]
 	w.cut(w.peers[:exactFrom*2/5])

@@ -5,11 +5,14 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // The first crowd's votes seat the second.
 // With the few, who have heard of only the first, it looks like most of the network.
 func TestNewcomersTellOfTheCrowdThatTheyHaveHelpedToSeat(t *testing.T) {
+	long.Test(t)
 	for _, size := range []struct{ many, few, first, second int }{{9, 5, 10, 21}, {9, 5, 12, 24}} {
 		for seed := range uint64(10) {
 			t.Run(fmt.Sprint(size, seed), func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // A split side seats and drops nobody, so newcomers do not make up for those who leave.
@@ -36,6 +37,7 @@ func TestKnownBugDeparturesCostASplitSideItsMajorityForGood(t *testing.T) {
 
 // Here the lost and those who leave have only gone beyond a cut. The rest hear just the same: nothing.
 func TestThoseWhoLeaveASplitSideCanBeWholeWithTheLost(t *testing.T) {
+	long.Test(t)
 	w := newWorld(t, 50, 1)
 	old := slices.Clone(w.peers)
 	for beyond := 21; beyond <= 26; beyond++ {

@@ -3,10 +3,13 @@ package standing
 import (
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // A peer that holds the whole ring cannot tell by itself that others do not.
 func TestSparseTablesAreAllowedForUntilADayAfterTheLast(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		name  string
 		after time.Duration
@@ -75,6 +78,7 @@ func grownWorld(t *testing.T, n int) *world {
 }
 
 func TestOnlyASplitOfAClearlyLargeNetworkLeavesAnswersWhole(t *testing.T) {
+	long.Test(t)
 	for size, exact := range map[int]bool{largeFrom - 1: false, exactFrom - 1: false, exactFrom: true} {
 		w := grownWorld(t, size)
 		most, rest := w.peers[:size*55/100], w.peers[size*55/100:]
@@ -95,6 +99,7 @@ func TestOnlyASplitOfAClearlyLargeNetworkLeavesAnswersWhole(t *testing.T) {
 }
 
 func TestALargeSplitIsFlaggedBeforeAnySideStartsOver(t *testing.T) {
+	long.Test(t)
 	w := grownWorld(t, exactFrom)
 	most, rest := w.peers[:exactFrom*55/100], w.peers[exactFrom*55/100:]
 	w.cut(most)
@@ -117,6 +122,7 @@ func TestALargeSplitIsFlaggedBeforeAnySideStartsOver(t *testing.T) {
 
 // Those who have missed that the network has grown would save for re-formed sets.
 func TestAPeerIsNotExactWhileManyVotersTakeTheNetworkForSmall(t *testing.T) {
+	long.Test(t)
 	w := grownWorld(t, exactFrom)
 	for _, p := range w.peers[exactFrom-largeFrom/2:] {
 		p.largeUntil = 0

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // These stories take single steps, so that a cut falls in the middle of a change of the baseline.
@@ -54,6 +56,7 @@ func TestAnOustedPeerIsNoLongerWholeOnEarlierVotes(t *testing.T) {
 }
 
 func TestThoseWhoMissedADropCannotMakeASideOfTheDroppedAndTheirDroppers(t *testing.T) {
+	long.Test(t)
 	w := newWorld(t, 100, 1)
 	first, second, third, rest := w.peers[:17], w.peers[17:28], w.peers[28:40], w.peers[40:]
 	w.cut(slices.Concat(first, second))

@@ -5,10 +5,13 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // TestHealingAtAnyPointOfAStoryLeadsToSaving ends a story early, and adds deaths, doubles and a power cut.
 func TestHealingAtAnyPointOfAStoryLeadsToSaving(t *testing.T) {
+	long.Test(t)
 	f := family{faults: append([]fault{lag, arrive}, plainFaults...), share: 2}
 	seeds := []uint64{105, 291, 800, 836, 917, 1006} // each once failed
 	for seed := range 60 * *moreSeeds {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 var (
@@ -55,6 +57,7 @@ var (
 
 // TestAnySequenceOfCutsLeavesOneWholeSideAndHeals draws faults that follow each other at any distance.
 func TestAnySequenceOfCutsLeavesOneWholeSideAndHeals(t *testing.T) {
+	long.Test(t)
 	for _, f := range families {
 		seeds := slices.Clone(f.failed)
 		for seed := range f.seeds * *moreSeeds {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // loseMost returns a network of 20 in which only some are left, and are cut off.
@@ -51,6 +52,7 @@ func TestAMinorityMustRetireEveryoneThatItMisses(t *testing.T) {
 
 // Only those near a dropped member remember it, so only they can be told.
 func TestDroppedMembersAreRetiredAmongMoreThanRememberThem(t *testing.T) {
+	long.Test(t)
 	w := foundWorld(t, 1, 1)
 	for range 530 {
 		w.add(New)
@@ -164,6 +166,7 @@ func lostAmongMany(t *testing.T) (w *world, rest, dead []*peer) {
 }
 
 func TestMostOfThoseWhoRememberAMemberRetireIt(t *testing.T) {
+	long.Test(t)
 	for name, story := range map[string]struct {
 		told             int
 		dropped, retired bool

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // cover makes every table hold a share of the ring, around its peer.
@@ -25,6 +26,7 @@ func (p *peer) cover(share float64) {
 
 // Each side takes the network for about half its size, and so widens its tables.
 func TestASplitHealsThoughItsTablesHaveWidened(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		// One side has every other peer in each run of this many.
 		run   int

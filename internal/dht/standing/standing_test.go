@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 func TestASmallSideStopsAndTheRestDropIt(t *testing.T) {
@@ -207,6 +209,7 @@ func TestOnlyAMajorityStartsOverAfterADay(t *testing.T) {
 }
 
 func TestACutThatMovesAsTheDayEndsLeavesOneSide(t *testing.T) {
+	long.Test(t)
 	for after := range 30 {
 		w := newWorld(t, 20, 1)
 		w.cut(w.peers[:11])
@@ -267,6 +270,7 @@ func TestAVoterAgreesToADropOnlyOnceItsStrikeIsSaved(t *testing.T) {
 }
 
 func TestANewcomerInASplitSavesOnlyWhereARollCallWouldHearOfIt(t *testing.T) {
+	long.Test(t)
 	w := newWorld(t, 120, 1)
 	left, right := slices.Clone(w.ring[:58]), slices.Clone(w.ring[58:])
 	w.cut(left)

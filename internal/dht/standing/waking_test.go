@@ -3,6 +3,8 @@ package standing
 import (
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // Seventeen of 30 are left. One of them has yet to drop two earlier losses,
@@ -42,6 +44,7 @@ func TestSleepersThatWakeIntoANarrowSplitKeepTheirBaseline(t *testing.T) {
 // Each sleeper wakes with the baseline that it had when it fell asleep, which is longer than the last one.
 // A lone member may then be Whole, and must lend to all the others.
 func TestSleepersThatWakeInAnyOrderBecomeOneNetwork(t *testing.T) {
+	long.Test(t)
 	for seed := range 200 * *moreSeeds {
 		w := newWorld(t, 12, *firstSeed+seed)
 		w.sleepAndWakeInTurn()

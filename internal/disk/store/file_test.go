@@ -15,6 +15,8 @@ import (
 	"testing"
 
 	bolt "go.etcd.io/bbolt"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 func readFile(tb testing.TB, path string) []byte {
@@ -212,6 +214,7 @@ func TestTruncatedFileIsRefused(t *testing.T) {
 }
 
 func TestFlippedBitsAreRefusedOrHarmless(t *testing.T) {
+	long.Test(t)
 	data, want := sampleFile(t)
 	rng, path, pageSize := rand.New(rand.NewPCG(1, 0)), tempPath(t), os.Getpagesize()
 	for range 400 {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 func TestFileIsPrivate(t *testing.T) {
@@ -54,6 +55,7 @@ func TestKnownBugADiskThatIsKeptFullStopsDeletes(t *testing.T) {
 }
 
 func TestFileThatCannotGrow(t *testing.T) {
+	long.Test(t)
 	if ranApart(t) {
 		return
 	}

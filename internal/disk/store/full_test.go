@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 func TestAStoreThatRefusesPostingsAtItsLimitIsFull(t *testing.T) {
@@ -57,6 +59,7 @@ func TestAFullDiskThatFreezesIsCalledFullAndStalled(t *testing.T) {
 }
 
 func TestExtrasLeaveRoomForPostingsEvenInAnUpdateFromTheReserve(t *testing.T) {
+	long.Test(t)
 	const limit, deletes = 1 << 20, 400
 	s := openFile(t, tempPath(t), Options{MaxBytes: limit})
 	for k := range numberedModel(0, deletes).Entries {

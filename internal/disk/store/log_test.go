@@ -13,6 +13,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // files is what a crash would leave of a store.
@@ -70,6 +72,7 @@ func tear(rng *rand.Rand, before, after []byte) []byte {
 }
 
 func TestPowerLossKeepsEveryUpdateButTheOneInProgress(t *testing.T) {
+	long.Test(t)
 	rng, path, crashed := rand.New(rand.NewPCG(1, 0)), tempPath(t), tempPath(t)
 	s, want := openFile(t, path, Options{}), numberedModel(100, 300)
 	must(t, Load(s, Postings, want.Entries))
@@ -207,6 +210,7 @@ func TestDeletedTextLeavesTheLog(t *testing.T) {
 }
 
 func TestReadersSeeWholeUpdatesAcrossCheckpoints(t *testing.T) {
+	long.Test(t)
 	const updates = 10 * maxLoggedEdits
 	s := openFile(t, tempPath(t), Options{})
 	var readers sync.WaitGroup
@@ -232,6 +236,7 @@ func TestReadersSeeWholeUpdatesAcrossCheckpoints(t *testing.T) {
 
 // bbolt shows a commit while its last sync is still under way, which on a slow disk is for seconds.
 func TestReadersNeitherSeeNorWaitForAnUnsyncedCheckpoint(t *testing.T) {
+	long.Test(t)
 	rng, s, m := rand.New(rand.NewPCG(1, 1)), openFile(t, tempPath(t), Options{}), model{}
 	for range maxLoggedEdits {
 		m = editRandomly(t, rng, s, m)

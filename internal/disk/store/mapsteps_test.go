@@ -6,6 +6,8 @@ import (
 	"os"
 	"runtime"
 	"testing"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 func TestTheLargestMapWithinALimit(t *testing.T) {
@@ -20,6 +22,7 @@ func scatteredKey(i int) []byte { return fmt.Appendf(nil, "%02d%08d", i%97, i) }
 
 // On Windows the file has the size of the map. Elsewhere the test asks for the same limit.
 func TestAFileThatGrowsInMapStepsKeepsItsLimitAndTakesDeletes(t *testing.T) {
+	long.Test(t)
 	const limit, step = 20 << 20, 16 << 20
 	path, next := tempPath(t), 0
 	const perUpdate = 100

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // Writing a gigabyte would take too long, so this looks at the map's size.
@@ -31,6 +32,7 @@ func TestALargeFileHasRoomInItsMap(t *testing.T) {
 
 // To move its map, bbolt waits for the open reads and blocks new ones meanwhile.
 func TestAGrowingFileKeepsItsMap(t *testing.T) {
+	long.Test(t)
 	s := openFile(t, tempPath(t), Options{})
 	f := s.(*committer).Medium.(*file)
 	before := f.db.Info().Data

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 func TestAStoreThatHasMadeRoomStillHasItAfterARestart(t *testing.T) {
@@ -23,6 +25,7 @@ func TestAStoreThatHasMadeRoomStillHasItAfterARestart(t *testing.T) {
 }
 
 func TestSmallerValuesMakeRoom(t *testing.T) {
+	long.Test(t)
 	s := openFile(t, tempPath(t), Options{MaxBytes: 512 << 10})
 	filled := fill(t, s)
 	for k := range numberedModel(0, len(filled)).Entries {

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 func must(tb testing.TB, err error) {
@@ -158,6 +160,7 @@ func writeRandomly(t *testing.T, rng *rand.Rand, w Writer, m model) {
 }
 
 func TestMatchesModel(t *testing.T) {
+	long.Test(t)
 	errGiveUp := errors.New("give up")
 	for seed := range uint64(4) {
 		onBoth(t, func(t *testing.T, open func() Store) {

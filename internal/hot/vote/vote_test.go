@@ -13,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/lease"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -54,6 +55,7 @@ func postsOf(refs wire.Refs) (posts []*posting.Record) {
 // The honest holders may disagree about a post that is on its way. A relay picks any of the votes, and strangers' too.
 // Four liars can make a ballot of four, which its reader checks with the other holders.
 func TestHostileHoldersAndRelaysNeitherHideNorBringBack(t *testing.T) {
+	long.Test(t)
 	passing, saved, deleted := refAt(time.Second, 0), refAt(time.Minute, 0), refAt(time.Hour, 0)
 	all, proven := wire.Refs{passing, saved, deleted}, 0
 	for seed := range uint64(2000) {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // machines opens an exchange for each machine that is up. The dead ones follow them.
@@ -67,6 +69,7 @@ func TestTheLastOfferOutwaitsADeadMachine(t *testing.T) {
 }
 
 func TestACouncilGoesOnWithoutTheSilentButNotWithoutItsChair(t *testing.T) {
+	long.Test(t)
 	sum := func(words []int) (sum int) {
 		for _, word := range words {
 			sum = 10*sum + word

@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/network"
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/node"
@@ -40,6 +41,7 @@ func withFleet(t *testing.T, adversary Adversary, f func(*testing.T, *Fleet)) {
 }
 
 func TestAPausedPeerCanDoNothing(t *testing.T) {
+	long.Test(t)
 	for _, pause := range []func(*Peer) func(){(*Peer).Freeze, (*Peer).Suspend} {
 		withFleet(t, nil, func(t *testing.T, f *Fleet) {
 			p, start := f.Peers[3], time.Now()
@@ -64,6 +66,7 @@ func TestAPausedPeerCanDoNothing(t *testing.T) {
 }
 
 func TestKillsOverlapAndAWipeMakesANewGeneration(t *testing.T) {
+	long.Test(t)
 	withFleet(t, nil, func(t *testing.T, f *Fleet) {
 		founder := f.Peers[0]
 		status := func(p *Peer) api.Status {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/check/match"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 )
 
@@ -31,6 +32,7 @@ func within(t *testing.T, name string, got, want, tolerance float64) {
 }
 
 func TestThePartsStandForEverySearchOnce(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	rates := map[string]float64{}
 	for _, part := range scenario.Parts {
@@ -59,6 +61,7 @@ func TestThePartsStandForEverySearchOnce(t *testing.T) {
 }
 
 func TestASampledWordHasItsTruePostsAndPast(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := sampleOf(t, scenario.CommonWords)
 	posts, past := map[string]float64{}, map[string]float64{}
@@ -89,6 +92,7 @@ func TestASampledWordHasItsTruePostsAndPast(t *testing.T) {
 }
 
 func TestSampledNamesHaveTheirTrueBearers(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	sampled, whole := sampleOf(t, scenario.People), build(t, Config{Seed: 1, Peers: sampledPeers})
 	bearers := func(w *Workload) (n float64) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/net/transport"
@@ -158,10 +159,5 @@ func InEmptyWorld(t *testing.T, tune func(*node.Config), test func(*testing.T, *
 	})
 }
 
-// Long skips a test under -short. It is for those that take over about five seconds of a processor.
-func Long(t *testing.T) {
-	t.Helper()
-	if testing.Short() {
-		t.Skip("a long test")
-	}
-}
+// Long is long.Test, in the words of these stories.
+var Long = long.Test

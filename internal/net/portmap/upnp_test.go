@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 // action is a request to a UPnP service.
@@ -127,6 +129,7 @@ func TestAnEndlessReplyIsCutOff(t *testing.T) {
 }
 
 func TestOnlyTheGatewayIsTakenForARouter(t *testing.T) {
+	long.Test(t)
 	_, err := new(device).find(t, loopback.Next())
 	if err == nil || !strings.Contains(err.Error(), "no UPnP router has answered") {
 		t.Errorf("another device's answer was followed: %v", err)

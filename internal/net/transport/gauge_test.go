@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/net/upload"
 )
 
@@ -33,6 +34,7 @@ func (p *testPeer) settledReading(partners []peerid.Peer) upload.Reading {
 }
 
 func TestAnswersStopFloodingAThinLinkUntilItWidens(t *testing.T) {
+	long.Test(t)
 	for _, link := range []uint64{128_000, 500_000} {
 		inNetwork(t, func(t *testing.T, n *testNetwork) {
 			var wg sync.WaitGroup

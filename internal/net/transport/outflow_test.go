@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/net/upload"
 )
 
@@ -129,6 +130,7 @@ func TestWritesCannotStarveRepair(t *testing.T) {
 }
 
 func TestSmallRepliesCannotStarveANeighboursRepair(t *testing.T) {
+	long.Test(t)
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		const span = 10 * time.Second
 		b, neighbour := n.start(0, Config{}), n.start(1, unlimited)
@@ -171,6 +173,7 @@ func TestNoUploadIsSpentOnRefusingWritesThatCameTogether(t *testing.T) {
 }
 
 func TestSmallRepliesCannotStarvePages(t *testing.T) {
+	long.Test(t)
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		const span = 10 * time.Second
 		b := n.start(0, Config{})

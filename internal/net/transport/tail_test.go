@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 var searches = flag.Int("searches", 1500, "searches in each case of TestSearchTail")
@@ -17,6 +18,7 @@ var searches = flag.Int("searches", 1500, "searches in each case of TestSearchTa
 // TestSearchTail follows a lookup with a page, both first contacts, over lossy links of very
 // different lengths. It runs in virtual time, and -v prints the figures in the docs.
 func TestSearchTail(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		name    string
 		asked   int // peers asked at once at each step; the first reply wins

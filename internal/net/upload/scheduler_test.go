@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 const (
@@ -174,6 +176,7 @@ func TestTranscripts(t *testing.T) {
 
 // Whichever shares want more than there is, and however much more, they get all of it, and each its part.
 func TestMoreLoadNeverMeansLessWork(t *testing.T) {
+	long.Test(t)
 	const span, step = 20 * time.Second, 10 * time.Millisecond
 	for seed := range uint64(30) {
 		rng, p := rand.New(rand.NewPCG(seed, 1)), newPeer()

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
 var shapes = []func(*rand.Rand, int) []Item{postings, postings, chains}
@@ -32,6 +34,7 @@ func diverge(rng *rand.Rand, items []Item) (kept []Item) {
 }
 
 func TestMissingReportsExactlyWhatWeLack(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(200) {
 		rng := seeded(seed)
 		items := shapes[seed%3](rng, 1+rng.IntN(1<<rng.IntN(15)))
@@ -125,6 +128,7 @@ func churn(t *testing.T, seed uint64, start func(s *testSet, rng *rand.Rand, noi
 }
 
 func TestSetsThatChangeBetweenAnyTwoScans(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(6) {
 		churn(t, seed, func(s *testSet, rng *rand.Rand, noise []Item) func() {
 			s.beforeScan = func() error {
@@ -140,6 +144,7 @@ func TestSetsThatChangeBetweenAnyTwoScans(t *testing.T) {
 }
 
 func TestSetsThatChangeConcurrently(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(3) {
 		churn(t, seed, func(s *testSet, rng *rand.Rand, noise []Item) func() {
 			var wg sync.WaitGroup

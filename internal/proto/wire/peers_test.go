@@ -15,6 +15,7 @@ import (
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/net/opcode"
@@ -97,6 +98,7 @@ const asNote uint8 = 0
 
 // FuzzRequests sends one request of any method to a running replica, or as the note of a lookup.
 func FuzzRequests(f *testing.F) {
+	long.Test(f)
 	for _, e := range slices.Concat(exchanges(), madeUpExchanges(f)) {
 		f.Add(e.code, must(cbor.Marshal(e.request)))
 	}
@@ -120,6 +122,7 @@ func FuzzRequests(f *testing.F) {
 
 // FuzzReplies decodes a reply of any method, and makes one member give it to every request of that method.
 func FuzzReplies(f *testing.F) {
+	long.Test(f)
 	replies := map[uint8]any{}
 	for _, e := range slices.Concat(exchanges(), madeUpExchanges(f)) {
 		replies[e.code] = e.reply

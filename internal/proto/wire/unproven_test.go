@@ -13,6 +13,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/net/opcode"
 	"github.com/murmur-search/murmur/internal/net/transport"
@@ -35,6 +36,7 @@ func (d *deaf) ReadFromUDPAddrPort(buf []byte) (int, netip.AddrPort, error) {
 }
 
 func TestNoRequestDrawsOverThreeTimesItsBytesToAnUnprovenAddress(t *testing.T) {
+	long.Test(t)
 	requests := slices.Concat(exchanges(), madeUpExchanges(t))
 	for _, code := range opcode.All() {
 		requests = append(requests, exchange{name: "an empty " + opcode.Name(code), code: code})

@@ -15,6 +15,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
@@ -36,6 +37,7 @@ func queryRead(query string) wire.Read {
 }
 
 func TestDearPostsShortenAPageAndHideNothing(t *testing.T) {
+	long.Test(t)
 	const posts, mostOnAPage = 150, 60
 	longPhrase := strings.Repeat("a ", 200) + "b"
 	for name, c := range map[string]struct{ post, phrase string }{

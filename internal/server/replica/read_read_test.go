@@ -16,6 +16,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/wire"
@@ -83,6 +84,7 @@ func randomShard(rng *rand.Rand, size int, deleted float64) (entries []shard.Ent
 }
 
 func TestAPageGivesEverythingThatMattersDownToItsFloor(t *testing.T) {
+	long.Test(t)
 	for seed, deleted := range []float64{0, 0.02, 0.3, 0.99} {
 		rng := rand.New(rand.NewPCG(uint64(seed), 1))
 		entries := randomShard(rng, 1500, deleted)

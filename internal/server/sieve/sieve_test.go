@@ -15,6 +15,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 )
 
@@ -159,6 +160,7 @@ func (f *fixture) checkAnyScan() {
 }
 
 func TestAScanMissesNothingWhileItsShardChanges(t *testing.T) {
+	long.Test(t)
 	for seed, c := range []struct{ moments, words int }{{1, 4}, {40, 4}, {100_000, 4}, {100_000, 70}} {
 		f := newFixture(t, uint64(seed))
 		f.post(2500, c.moments, c.words)
