@@ -37,3 +37,19 @@ func TestFiltersFindTheLinkMentionAndThreadOfAPost(t *testing.T) {
 	reader.run(0, "2 results", "search", "root:"+first)
 	reader.run(0, "2 results", "search", "--as", "gannet", "to:me")
 }
+
+func TestARepeatMakesTheSamePostThoughItsMentionHasGainedABearer(t *testing.T) {
+	author := newUser(t, sharedPeers(t)[2].Dir)
+	post := func() (ids [2]string) {
+		for i, flag := range []string{"--time=2020-02-03", "--request-id=puffin"} {
+			ids[i] = runJSON[api.Receipt](author, "post", flag, "Seen by @puffin_watch").ID
+		}
+		return ids
+	}
+	first := post()
+	author.run(0, "", "identity", "create", "puffin")
+	author.run(0, "saved", "profile", "--as", "puffin", "--username", "puffin_watch")
+	if again := post(); again != first {
+		t.Errorf("the posts %s have become %s", first, again)
+	}
+}

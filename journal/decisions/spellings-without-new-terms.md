@@ -29,6 +29,8 @@ Urdu's heh, Malayalam's chillus, the two wave dashes, punycode and escaped links
 
 Copies of a name all get a label, as they all count for `from:@name`, with known keys first. Labels go to the names in turn, so thirty copies of one cannot crowd out another.
 
+**A fault of the first version.** Labels are part of a post's id, and a lookup can find others when it is repeated. So `post --time` made two posts, and `post --request-id` a conflict, if the first run had been offline. With either flag the command now adds none. The page keeps its first try's labels.
+
 **Left.** Stored posts and apps' posts gain no `to:` or `root:`. The page's thread also asks for `reply:ID`, which finds their first level. Imports make no replies, since a label would change the ids of posts that were imported before.
 
 ## The JavaScript module

@@ -38,7 +38,8 @@ func postCommand() *cobra.Command {
 		}
 		return cobra.MinimumNArgs(1)(cmd, args)
 	}
-	asTyped := cmd.Flags().Bool("only-labels-given", false, "add no labels for the thread of a reply, or for each @name")
+	asTyped := cmd.Flags().Bool("only-labels-given", false,
+		"add no labels for the thread of a reply, or for each @name. --time and --request-id imply it")
 	as := asFlag(cmd)
 	date := cmd.Flags().String("time", "", "date the post in the past, with an RFC 3339 `time` or YYYY-MM-DD")
 	payloadOf := payloadFlags(cmd)
@@ -61,7 +62,8 @@ func postCommand() *cobra.Command {
 				return err
 			}
 		}
-		if !*asTyped {
+		// A repeat must make the same post, whatever a lookup finds by then.
+		if !*asTyped && draft.Time.IsZero() && draft.RequestID == "" {
 			if draft.Labels, err = s.labelsFor(ctx, draft); err != nil {
 				return fmt.Errorf("refused: %w", err)
 			}
