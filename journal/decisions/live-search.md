@@ -1,6 +1,6 @@
 # Live search
 
-A stream now [rests](resting-live-searches.md) between the reads that are described here.
+A stream now [rests](resting-live-searches.md), and [goes by arrival](live-searches-by-arrival.md). It falls back on the reads that are described here.
 
 ## The problem
 

@@ -95,7 +95,9 @@ func (r *Reader) oneAuthor(query *text.Query, muted func(posting.Key) bool) find
 	return func(ctx context.Context, q quest) finding {
 		matcher, home := shard.MatchQuery(query), shard.From(*query.From, shard.Posts)
 		f, covered := finding{floor: q.low, progressed: true, finished: true}, (*coverage)(nil)
-		isAnothers := q.low == q.high && !q.low.By(*query.From)
+		isAnothers := q.only != nil
+		q.only = without(q.only, func(id posting.ID) bool { return !id.By(*query.From) })
+		isAnothers = isAnothers && len(q.only) == 0
 		q.held = without(q.held, func(held *posting.Record) bool { return held.Author != *query.From })
 		isMuted := muted(*query.From)
 		needed := !isAnothers && (!isMuted || len(q.held) > 0) // for the deletes of those

@@ -23,6 +23,8 @@ type quest struct {
 	want      int
 	// enough, if set, returns an ID below which nothing more is needed. Unlike low, it keeps a first page one that relays serve.
 	enough func() posting.ID
+	// only, if set, are the only IDs that matter.
+	only []posting.ID
 	// held are posts that need not be sent again, newest first. Their tombstones are wanted.
 	held []*posting.Record
 	// reading, if set, is called for each shard that is read.

@@ -41,7 +41,7 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	v, ctx := r.newVigil(ctx)
+	v, ctx := r.newSubscriptions(ctx)
 	defer v.work.Wait()
 	defer cancel()
 	var p plan
@@ -50,9 +50,10 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 	me, hasUnmuted := notingUnmutes(me)
 	isAnother := changesOfMe(search, me)
 	hasChanged := func() bool { return isAnother() || hasUnmuted() }
-	bill, billForID := &readBill{vigil: v, expected: len(search)}, &readBill{vigil: v, expected: len(search)}
+	bill := &readBill{subscriptions: v, expected: len(search)}
+	billForID := new(*bill)
 	w := newWatch(r.Verifier.Now, r.postOf, func(q quest) finding {
-		if q.low == q.high { // a feed reads only that author's shard
+		if q.only != nil { // a feed reads only those authors' shards
 			return r.inTurn(ctx, p, q, billForID)
 		}
 		return r.inTurn(ctx, p, q, bill)
@@ -66,11 +67,12 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 	billForID.waited = w.waited
 	bill.waited = func(own time.Duration) {
 		w.waited(own)
-		tips, _ := v.report()
-		for _, event := range w.heedInLine(tips) {
+		w.hear(v.report())
+		w.lookForHintsInLine()
+		for _, event := range w.takeEvents() {
 			say(event, nil)
 		}
-		// The read will answer those tips, unless it goes by names that were looked up before them.
+		// The read will answer those hints, unless it goes by names that were looked up before them.
 		if !changes {
 			w.readBegan = w.now()
 		}
@@ -79,7 +81,7 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 		w.resume(*request.Resume)
 	}
 	for r.ctx.Err() == nil {
-		if now := r.Verifier.Now(); !p.sure || changes && now.Sub(plannedAt).Abs() >= lookBackEvery {
+		if now := r.Verifier.Now(); !p.sure || changes && now.Sub(plannedAt).Abs() >= pageEvery {
 			if p, err = r.planFor(ctx, w, search, me, p); err != nil {
 				return err
 			}
@@ -98,7 +100,7 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 		if turn.meanwhile != nil {
 			turn.meanwhile()
 		}
-		if w.endPass() {
+		if turn.hadHead {
 			v.post(ctx, w.now().Sub(w.passedAt))
 		}
 		bill.pay(ctx, 0, api.DefaultLimit)
@@ -111,18 +113,11 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 
 // rest waits until a stream has a reason for a turn, and reports false if it has ended instead.
 func (r *Reader) rest(
-	ctx context.Context, w *watch, v *vigil, hasChanged func() bool, say func(api.Event, error),
+	ctx context.Context, w *watch, v *subscriptions, hasChanged func() bool, say func(api.Event, error),
 ) bool {
 	for {
-		tips, covered := v.report()
-		if hasChanged() {
-			tips = append(tips, reason{})
-		}
-		for _, tip := range tips {
-			w.hear(tip)
-		}
-		if !covered {
-			return true
+		if w.hear(v.report()); hasChanged() {
+			w.doubt()
 		}
 		pause := w.rest()
 		if pause <= 0 {
@@ -134,7 +129,7 @@ func (r *Reader) rest(
 		}
 		select {
 		case <-v.stirred:
-		case <-time.After(min(pause, lookBackEvery)):
+		case <-time.After(min(pause, pageEvery)):
 		case <-ctx.Done():
 			return false
 		case <-r.ctx.Done():

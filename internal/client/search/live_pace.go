@@ -26,8 +26,8 @@ type streamPace struct {
 	// The lines pay a read each by turns, so that a long turn does not hold up short ones.
 	// Streams that holders watch for seldom read, and queue apart from those that never stop.
 	lines, watchedLines lines
-	// lookouts counts those of all streams.
-	lookouts atomic.Int64
+	// subscriptions counts those of all streams.
+	subscriptions atomic.Int64
 }
 
 type lines [bits.UintSize]chan struct{}
@@ -44,8 +44,8 @@ func newStreamPace(budgetBitsPerSecond int) *streamPace {
 	return pace
 }
 
-// mostLookouts take half of the share to renew their watches. More would leave too little for reads.
-func (p *streamPace) mostLookouts() float64 {
+// mostSubscriptions take half of the share to renew their watches. More would leave too little for reads.
+func (p *streamPace) mostSubscriptions() float64 {
 	return float64(p.bytes.Limit()) / 2 / watchBytes * seatTurn.Seconds()
 }
 
@@ -79,7 +79,7 @@ func costOf(want int) int {
 // readBill is what a stream pays before its next quest: the reads that it expects, and those that the last made beyond
 // what was expected.
 type readBill struct {
-	vigil          *vigil
+	subscriptions  *subscriptions
 	expected, owed int
 	// waited is called after each turnEvery of a wait, with the part that its own reads took of the share.
 	waited func(own time.Duration)
@@ -90,9 +90,9 @@ func (b *readBill) pay(ctx context.Context, reads, want int) {
 	if reads, b.owed = reads+b.owed, 0; reads == 0 {
 		return
 	}
-	pace, paid := b.vigil.streamPace(), make(chan struct{})
+	pace, paid := b.subscriptions.streamPace(), make(chan struct{})
 	among := &pace.lines
-	if b.vigil.isPosted() {
+	if b.subscriptions.isPosted() {
 		among = &pace.watchedLines
 	}
 	var own atomic.Int64

@@ -12,30 +12,30 @@ import (
 	"github.com/murmur-search/murmur/internal/hot"
 )
 
-// Replicas keep posts by their dates, not by when they came. So a live search reads, unless it rests:
+// Shards are read by date, and their logs say what has arrived. So a live search reads:
 //
-//	the head     the first page, at each turn, which relays serve when it is hot
-//	a catch-up   what lies between that and the posts that were last seen whole after they were due
-//	a sweep      one page of the older posts that it looks after, for those that came late and for deletes
-//	strays       posts that it gave and that lie below its horizon, for their deletes and for late posts among them
+//	the head     the first page, and a catch-up below it, at each turn unless holders would send tips
+//	hints        the records that logs and tips have named, whatever their dates
+//	a pass       all the posts that it holds, a page at a time, if the logs may have left something out
 
 const (
 	turnEvery = time.Second
-	// A catch-up waits for lookBackEvery, unless the head is all new. So does the next page of a sweep, unless the last ended in news.
-	lookBackEvery = 3 * time.Second
-	// A search of many shards takes its turns, and sweeps, this much less often for each.
+	// A catch-up waits for pageEvery, unless the head is all new. So does the next page of a pass, unless the last
+	// ended in news.
+	pageEvery = 3 * time.Second
+	// A search of many shards takes its turns, and reads its pages, this much less often for each.
 	turnPerRead = 50 * time.Millisecond
-	// settledAfter is the age at which a post that was sent at once is due.
+	// settledAfter is the age at which a post that was not stored late is due.
 	settledAfter = 12 * time.Second
 	// catchUpPages bounds a catch-up. Posts that come faster than it can follow are sampled.
 	catchUpPages = 5
-	// A stream looks after at most mostWatched posts, and then lets the oldest go down to keptWatched.
-	mostWatched, keptWatched = 1000, 750
+	// A stream holds at most mostHeld records and remembers mostGiven IDs. It then drops the oldest quarter.
+	mostHeld, mostGiven = 1000, 32_000
 	// faltersAfter failures in a row are reported. One costs nothing but a turn.
 	faltersAfter = 2
-	// A query has at least fewestRelays, and two for every three followers. So if each of those lets strayPausePerRelay
-	// pass for each, the replicas get under two looks at strays a second from a crowd of any size.
-	fewestRelays, strayPausePerRelay = 12, time.Second
+	// A query has at least fewestRelays, and two for every three followers. So if each of those lets pausePerRelay
+	// pass for each, the replicas get under two pages a second from a crowd of any size.
+	fewestRelays, pausePerRelay = 12, time.Second
 )
 
 // watch decides what a live search reads and says. It reads the time only through now, and reaches the network only through find.
@@ -46,17 +46,21 @@ type watch struct {
 	// stalls, if set, says in the middle of a turn that the stream falters.
 	stalls func()
 
-	// given has the posts that were given, from horizon upwards and any strays, and nil for those that were then deleted.
-	given map[posting.ID]*posting.Record
+	// given has the IDs that were given, with false for those that were then deleted.
+	given map[posting.ID]bool
+	// held has the newest of the posts that are shown, among them all from heldFrom upwards. A pass looks at those.
+	held     map[posting.ID]*posting.Record
+	heldFrom posting.ID
 	// Every match from horizon up to settled has been looked for after it was due, or else said to be skipped.
 	horizon, settled posting.ID
-	// From remembered upwards it has skipped nothing and forgotten nothing, so any match that is not in given is news.
-	remembered posting.ID
+	// From remembered upwards, any match that is not in given is news. Below unskipped those are too many, so it
+	// gives only the ones that hints name.
+	remembered, unskipped posting.ID
 	// began is when the stream did, and opened says that it has had a sure head.
 	began  posting.ID
 	opened bool
-	// crowded says that the query has relays. It then looks after only what those hold, or its followers would swamp
-	// the replicas.
+	// crowded says that the query has relays. Whatever else it reads is then paced, or its followers would swamp the
+	// replicas.
 	crowded    bool
 	relayCount int
 	// sampling says that a catch-up fell short, and that the head has been all new ever since.
@@ -65,15 +69,24 @@ type watch struct {
 	slow bool
 	// reach is the number of full pages that the next catch-up may read.
 	reach int
-	// short is the stride of heads and tips, and long that of other pages. A quick head says nothing about those.
+	// short is the stride of heads and hints, and long that of other pages. A quick head says nothing about those.
 	short, long stride
 
-	// wholeAt is when the last turn began that read all that the stream looks after.
-	wholeAt time.Time
-	// sweepAt and straysAt are where the sweep and the look at strays go on.
-	sweepAt, straysAt                  posting.ID
-	nextCatchUp, nextSweep, nextStrays time.Time
-	headFailures, sweepFailures        int
+	// logs is what the logs of its shards can tell it, and hints are what they have told.
+	logs  logState
+	hints map[hintKey]*hint
+	// buried has the posts whose tombstones came before they were given, for as long as a read may still find them.
+	buried map[posting.ID]time.Time
+	// doubtedAt is when the logs last left something out, and missed says that the stream has yet to own up to that.
+	doubtedAt time.Time
+	missed    bool
+	// pass is the one under way, if any, and passedAt when the last complete one began.
+	pass     *pass
+	passedAt time.Time
+
+	// lookedAt is when it last had a catch-up from relays.
+	lookedAt, nextCatchUp, nextPage, nextHints time.Time
+	headFailures, pageFailures, hintFailures   int
 	// behindSince is when the first turn began that has not read its head and catch-up yet, if there is one.
 	behindSince time.Time
 	// inLine is how long it has waited for upload since it was last known to have all the news.
@@ -81,13 +94,7 @@ type watch struct {
 	// faltering says that failures have been reported, and told is the horizon that was, if any.
 	faltering bool
 	told      *posting.ID
-
-	// reasons are why it may not rest. pass is the one under way, if any, and passedAt when the last complete one began.
-	reasons  []reason
-	pass     *pass
-	passedAt time.Time
-	// tipped, if set, is all that the next turn looks for. headReads is what the last head took.
-	tipped    []posting.ID
+	// headReads is the number of shards that the last head took.
 	headReads int
 
 	// These are for the present turn, or the next.
@@ -102,6 +109,8 @@ type watch struct {
 type turn struct {
 	events  []api.Event
 	falters bool
+	// hadHead says that it has read a sure head.
+	hadHead bool
 	pause   time.Duration
 	// meanwhile, if set, is work for the pause, which would have held the news back.
 	meanwhile func()
@@ -109,52 +118,66 @@ type turn struct {
 
 func newWatch(now func() time.Time, postOf func(*posting.Record) api.Post, find func(quest) finding) *watch {
 	return &watch{
-		now: now, find: find, postOf: postOf, given: map[posting.ID]*posting.Record{}, began: posting.FirstAt(posting.OrderAt(now())), sweepAt: shard.Top(),
-		reach: catchUpPages,
+		now: now, find: find, postOf: postOf, began: posting.FirstAt(posting.OrderAt(now())), reach: catchUpPages,
+		given: map[posting.ID]bool{}, held: map[posting.ID]*posting.Record{},
+		hints: map[hintKey]*hint{}, buried: map[posting.ID]time.Time{},
 	}
 }
 
 // resume takes over from a stream that looked after the matches from some time on. It gives those again.
 func (w *watch) resume(since time.Time) {
 	w.horizon = lower(posting.FirstAt(posting.OrderAt(since)), w.began)
-	w.settled, w.remembered, w.opened, w.reach = w.horizon, w.horizon, true, mostWatched/api.MaxLimit
+	w.settled, w.remembered, w.opened, w.reach = w.horizon, w.horizon, true, mostHeld/api.MaxLimit
 }
 
 func (w *watch) turn() (t turn) {
 	now := w.now()
-	if len(w.tipped) > 0 {
-		return w.readTipped(now)
+	t.pause = turnEvery
+	if w.needsHead(now) {
+		t = w.turnWithHead(now)
+	} else {
+		w.inLine = 0
+		w.lookForHints(now, shard.Top())
 	}
+	w.trim()
+
+	t.events = w.takeEvents()
+	failures := max(w.headFailures, w.pageFailures, w.hintFailures)
+	switch {
+	case !w.opened || failures >= faltersAfter || w.isOverdue():
+		t.falters, w.faltering, w.told = !w.faltering, true, nil
+	case w.headFailures == 0 && (w.told == nil || *w.told != w.horizon):
+		t.events = append(t.events, w.becomeCurrent())
+	}
+	return t
+}
+
+// needsHead reports whether a turn must read the head, since hints alone will not do.
+func (w *watch) needsHead(now time.Time) bool {
+	return !w.opened || !w.logs.tipping || w.sparesReplicas() || w.headFailures > 0 || !now.Before(w.nextPass())
+}
+
+func (w *watch) turnWithHead(now time.Time) (t turn) {
 	if w.behindSince.IsZero() {
 		w.behindSince = now
 	}
-	reached, ok := w.readHead(now)
-	wasHeldUp := w.inLine > lookBackEvery
-	if ok {
-		w.behindSince, w.inLine = time.Time{}, 0
-	}
+	reached, asked, ok := w.readHead(now)
+	wasHeldUp := w.inLine > pageEvery
 	w.headReads = int(w.reads.Swap(0))
 	period := time.Duration(w.headReads) * turnPerRead
-	w.slow = period > lookBackEvery
-	w.headFailures = (w.headFailures + 1) * btoi(!ok)
-	switch {
-	case ok && (w.slow || wasHeldUp):
-		t.meanwhile = func() { w.lookBack(now, reached) }
-	case ok:
-		w.lookBack(now, reached)
+	w.slow = period > pageEvery
+	if w.headFailures = (w.headFailures + 1) * btoi(!ok); ok {
+		w.behindSince, w.inLine, t.hadHead = time.Time{}, 0, true
+		t.meanwhile = func() {
+			w.lookForHints(now, w.settled) // the next heads will find newer ones
+			w.passOn(now, asked, reached)
+		}
 	}
-	if len(w.given) > mostWatched {
-		w.trim()
+	if ok && !w.slow && !wasHeldUp {
+		t.meanwhile()
+		t.meanwhile = nil
 	}
 	t.pause = max(turnEvery, period-max(w.now().Sub(now), 0))
-
-	t.events = w.takeEvents()
-	switch {
-	case !w.opened || max(w.headFailures, w.sweepFailures) >= faltersAfter || w.isOverdue():
-		t.falters, w.faltering, w.told = !w.faltering, true, nil
-	case ok && (w.told == nil || *w.told != w.horizon):
-		t.events = append(t.events, w.becomeCurrent())
-	}
 	return t
 }
 
@@ -195,44 +218,50 @@ func (w *watch) takeEvents() (events []api.Event) {
 	return events
 }
 
-// readHead reads the head and any catch-up, and returns how far down they reached.
-func (w *watch) readHead(now time.Time) (reached posting.ID, ok bool) {
+// readHead reads the head and any catch-up. It returns how far down they reached, and when it first asked.
+func (w *watch) readHead(now time.Time) (reached posting.ID, asked time.Time, ok bool) {
 	q := w.firstPage(api.DefaultLimit)
 	if w.opened && w.slow {
 		q.want = api.MaxLimit
 	}
 	head := w.read(q)
-	if !w.opened {
-		head = w.fill(head, q)
-		opening, next := head.page(q)
-		if w.opened = head.sure(); !w.opened {
-			head.results = opening
-		} else if next != nil {
-			// What was posted while the stream could not open is news, however much it is.
-			w.horizon = higher(w.horizon, lower(next.Next(), w.began))
-			w.settled, w.remembered = w.horizon, w.horizon
-		}
+	if asked = w.readBegan; !w.opened {
+		head = w.open(head, q)
 	}
-	overtaken := !slices.ContainsFunc(head.results, func(r *posting.Record) bool { return w.given[r.ID] != nil })
+	overtaken := !slices.ContainsFunc(head.results, func(r *posting.Record) bool { return w.given[r.ID] })
 	if w.take(head); !head.sure() {
-		return reached, false
+		return reached, asked, false
 	}
 	reached, w.crowded, w.sampling = head.floor, head.relayed, w.sampling && overtaken
-	w.relayCount = head.relayCount
-	if reached.Compare(w.settled) > 0 && !w.sampling {
+	w.relayCount, w.missed = head.relayCount, w.missed && reached.Compare(w.horizon) > 0
+	if !w.sampling && (reached.Compare(w.settled) > 0 || w.needsLongPage(reached)) {
 		if !overtaken && now.Before(w.nextCatchUp) {
-			return reached, true
+			return reached, asked, true
 		}
-		if reached, ok = w.catchUp(reached); !ok {
-			return reached, false
+		if reached, ok = w.catchUp(now, reached); !ok {
+			return reached, asked, false
 		}
-		w.nextCatchUp, w.reach = now.Add(lookBackEvery), catchUpPages
+		w.nextCatchUp, w.reach = now.Add(pageEvery), catchUpPages
 	}
 	if w.sampling = reached.Compare(w.settled) > 0; w.sampling {
-		w.letGo(reached, false)
+		w.skip(reached)
 	}
 	w.settled = higher(w.settled, posting.FirstAt(posting.OrderAt(now.Add(-settledAfter))))
-	return reached, true
+	return reached, asked, true
+}
+
+// open takes a first head. If that is sure, the stream begins at its end.
+func (w *watch) open(head finding, q quest) finding {
+	head = w.fill(head, q)
+	opening, next := head.page(q)
+	if w.opened = head.sure(); !w.opened {
+		head.results = opening
+	} else if next != nil {
+		// What was posted while the stream could not open is news, however much it is.
+		w.horizon = higher(w.horizon, lower(next.Next(), w.began))
+		w.settled, w.remembered = w.horizon, w.horizon
+	}
+	return head
 }
 
 // fill reads on below a page for which the time ran out, or that its stride has cut short.
@@ -251,13 +280,32 @@ func (w *watch) firstPage(size int) quest {
 	return quest{high: shard.Top(), want: size, enough: func() posting.ID { return settled }}
 }
 
-func (w *watch) catchUp(reached posting.ID) (_ posting.ID, ok bool) {
-	if w.crowded {
-		f := w.read(w.firstPage(api.MaxLimit))
-		w.take(f)
-		return f.floor, f.sure()
+// needsLongPage reports whether a crowd's stream should read all that relays hold, which costs the replicas nothing.
+func (w *watch) needsLongPage(reached posting.ID) bool {
+	if !w.crowded || reached.Compare(w.horizon) <= 0 {
+		return false
 	}
-	return w.readDown(reached, w.settled)
+	opensPass := w.pass != nil && w.lookedAt.Before(w.pass.began)
+	return opensPass || w.missed || !w.logsTellAll(w.horizon) || w.hasHintSince(w.lookedAt.Add(-settledAfter))
+}
+
+func (w *watch) catchUp(now time.Time, reached posting.ID) (_ posting.ID, ok bool) {
+	if !w.crowded {
+		return w.readDown(reached, w.settled)
+	}
+	q := quest{high: shard.Top(), want: api.MaxLimit, enough: func() posting.ID { return w.horizon }}
+	f := w.read(q)
+	backlog := w.endsInNews(f)
+	if w.take(f); f.sure() && f.floor.Compare(w.settled) <= 0 {
+		// Relays hold nothing older, so the last look at what is let go must have been the one before this.
+		w.narrowTo(f.floor, !backlog && now.Sub(w.lookedAt) <= 2*pageEvery)
+		w.lookedAt = now
+	}
+	return f.floor, f.sure()
+}
+
+func (w *watch) endsInNews(f finding) bool {
+	return len(f.results) > 0 && !w.given[f.results[len(f.results)-1].ID]
 }
 
 // readDown reads some pages below what has been reached, and returns how near to low they came.
@@ -275,92 +323,14 @@ func (w *watch) readDown(reached, low posting.ID) (_ posting.ID, ok bool) {
 	return reached, true
 }
 
-func (w *watch) lookBack(now time.Time, reached posting.ID) {
-	if !now.Before(w.nextSweep) {
-		w.sweep(now, reached)
-	}
-	if !now.Before(w.nextStrays) {
-		w.lookAtStrays(now)
-	}
-}
-
-// sweep reads the next page of the posts below those that this turn has reached.
-func (w *watch) sweep(now time.Time, reached posting.ID) {
-	if reached.Compare(w.horizon) <= 0 {
-		w.sweepFailures, w.wholeAt = 0, now
-		return
-	}
-	if w.sweepAt.Compare(w.horizon) < 0 {
-		w.sweepAt = shard.Top()
-	}
-	below, _ := reached.Previous()
-	q := quest{low: w.horizon, high: lower(w.sweepAt, below), want: api.MaxLimit}
-	if w.crowded {
-		q = quest{high: shard.Top(), want: api.MaxLimit, enough: func() posting.ID { return w.horizon }}
-	}
-	f := w.read(q)
-	backlog := len(f.results) > 0 && w.given[f.results[len(f.results)-1].ID] == nil
-	w.take(f)
-	w.sweepFailures = (w.sweepFailures + 1) * btoi(!f.sure())
-	w.nextSweep = now.Add(max(lookBackEvery*time.Duration(btoi(!backlog)), time.Duration(w.reads.Swap(0))*turnPerRead))
-	switch {
-	case !f.sure():
-	case f.floor.Compare(w.horizon) <= 0:
-		w.sweepAt = shard.Top()
-	case w.crowded:
-		// Relays hold nothing older, so the last look at what is let go must have been the sweep before this one.
-		w.letGo(f.floor, !backlog && w.now().Sub(w.wholeAt) <= 2*lookBackEvery)
-	default:
-		w.sweepAt, _ = f.floor.Previous()
-	}
-	if f.sure() && f.floor.Compare(w.horizon) <= 0 && q.high.Compare(below) >= 0 {
-		w.wholeAt = now
-	}
-}
-
 func (w *watch) sparesReplicas() bool { return w.crowded || w.sampling }
 
-// strayPause is the time until the next look at strays. A crowd's looks keep to the beat of each stream's own
-// beginning, so that they do not come together.
-func (w *watch) strayPause(now time.Time) time.Duration {
-	if !w.sparesReplicas() {
-		return lookBackEvery
-	}
-	beat := time.Duration(max(w.relayCount, fewestRelays)) * strayPausePerRelay
+// untilBeat is the time until a crowd's stream may next read from the replicas, if it does so some times in each of its
+// beats. Those go by each stream's own beginning, so that they do not come together.
+func (w *watch) untilBeat(now time.Time, times int) time.Duration {
+	beat := time.Duration(max(w.relayCount, fewestRelays)) * pausePerRelay / time.Duration(times)
 	offset := beat / 1000 * time.Duration(w.began.Order()%1000) // a flare's followers all begin within a minute
 	return beat - (now.Sub(w.began.Time()).Abs()+offset)%beat
-}
-
-func (w *watch) strays() (ids []posting.ID) {
-	for id, record := range w.given {
-		if record != nil && id.Compare(w.horizon) < 0 {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
-
-// lookAtStrays reads their next page. Below what is remembered it begins at a stray, since any number of matches may
-// lie between two of those.
-func (w *watch) lookAtStrays(now time.Time) {
-	strays := w.strays()
-	if w.nextStrays = now.Add(w.strayPause(now)); len(strays) == 0 {
-		return
-	}
-	slices.SortFunc(strays, posting.ID.Compare)
-	left, _ := slices.BinarySearchFunc(strays, w.straysAt, posting.ID.Compare)
-	if left == 0 && w.straysAt.Compare(w.remembered) <= 0 {
-		left, w.straysAt = len(strays), w.horizon
-	}
-	q := quest{low: lower(strays[0], w.remembered), want: api.MaxLimit}
-	if q.high, _ = w.straysAt.Previous(); q.high.Compare(w.remembered) < 0 {
-		q.high = strays[left-1]
-	}
-	f := w.read(q)
-	if w.take(f); f.sure() {
-		w.straysAt = f.floor
-	}
-	w.nextStrays = now.Add(max(w.strayPause(now), time.Duration(w.reads.Swap(0))*turnPerRead))
 }
 
 func (w *watch) read(q quest) finding {
@@ -369,8 +339,8 @@ func (w *watch) read(q quest) finding {
 		q.stride = &w.long
 	}
 	q.want = min(q.want, q.stride.size())
-	for id, record := range w.given {
-		if record != nil && id.Compare(q.high) <= 0 && id.Compare(q.low) >= 0 {
+	for id, record := range w.held {
+		if id.Compare(q.high) <= 0 && id.Compare(q.low) >= 0 && (q.only == nil || slices.Contains(q.only, id)) {
 			q.held = append(q.held, record)
 		}
 	}
@@ -384,52 +354,96 @@ func (w *watch) read(q quest) finding {
 	f := w.find(q)
 	// A union reaches further down than a page. Deletes are looked for only among the posts that are held.
 	if f.floor = higher(f.floor, checked); f.sure() {
-		w.notePass(w.readBegan, q.high, f.floor)
+		w.noteLookedFor(q, f.floor)
 	}
 	return f
 }
 
-// shown returns the posts that have been given and not taken back.
-func (w *watch) shown() []*posting.Record {
-	return without(slices.Collect(maps.Values(w.given)), func(record *posting.Record) bool { return record == nil })
-}
+// shown returns the newest of the posts that have been given and not taken back.
+func (w *watch) shown() []*posting.Record { return slices.Collect(maps.Values(w.held)) }
 
 // take notes a finding's posts and deletes.
-func (w *watch) take(f finding) {
-	for _, record := range from(f.results, w.remembered) {
-		if _, given := w.given[record.ID]; !given {
-			w.given[record.ID], w.news = record, append(w.news, record)
+func (w *watch) take(f finding, hinted ...posting.ID) {
+	for _, record := range f.results {
+		_, isBuried := w.buried[record.ID]
+		isWanted := record.ID.Compare(w.unskipped) >= 0 || slices.Contains(hinted, record.ID)
+		if isWanted && !isBuried && w.isNews(record.ID) {
+			w.given[record.ID], w.held[record.ID], w.news = true, record, append(w.news, record)
 		}
 	}
 	for _, id := range f.deleted {
-		if w.given[id] != nil {
-			w.given[id], w.events = nil, append(w.events, api.Event{Kind: api.EventDeleted, ID: id.String()})
-		}
+		w.bury(id)
 	}
 }
 
-// trim forgets the oldest posts, after a last look among them.
+func (w *watch) isNews(id posting.ID) bool {
+	_, given := w.given[id]
+	return !given && id.Compare(w.remembered) >= 0
+}
+
+// bury takes a verified tombstone.
+func (w *watch) bury(id posting.ID) {
+	delete(w.hints, hintKey{id: id})
+	if w.given[id] {
+		w.given[id], w.events = false, append(w.events, api.Event{Kind: api.EventDeleted, ID: id.String()})
+		delete(w.held, id)
+	}
+}
+
+// trim drops the oldest records and IDs, and lets go of the dates that neither the logs nor a pass can look after.
 func (w *watch) trim() {
-	below := slices.SortedFunc(maps.Keys(w.given), posting.ID.Compare)[len(w.given)-keptWatched]
-	if below.Compare(w.horizon) > 0 {
-		reached, ok := w.readDown(below, w.horizon)
-		w.letGo(below, ok && reached == w.horizon)
+	looked := false
+	if len(w.held) > mostHeld {
+		below := higher(newestThreeQuarters(w.held, mostHeld), w.heldFrom)
+		if low := higher(w.horizon, w.heldFrom); !w.crowded && !w.logsTellAll(low) {
+			reached, ok := w.readDown(below, low)
+			looked = ok && reached.Compare(low) <= 0
+		}
+		w.heldFrom = below
+		maps.DeleteFunc(w.held, func(id posting.ID, _ *posting.Record) bool { return id.Compare(below) < 0 })
 	}
-	w.remembered = higher(w.remembered, below)
-	maps.DeleteFunc(w.given, func(id posting.ID, _ *posting.Record) bool { return id.Compare(below) < 0 })
+	if !w.crowded {
+		w.narrowTo(w.heldFrom, looked)
+	}
+	if len(w.given) > mostGiven {
+		below := newestThreeQuarters(w.given, mostGiven)
+		w.letGo(below, w.logs.followed)
+		w.remembered = higher(w.remembered, below)
+		maps.DeleteFunc(w.given, func(id posting.ID, _ bool) bool { return id.Compare(below) < 0 && w.held[id] == nil })
+	}
 }
 
-// letGo raises the horizon, and owns up to what it leaves behind.
+// newestThreeQuarters returns the lowest ID to keep of more than most.
+func newestThreeQuarters[V any](all map[posting.ID]V, most int) posting.ID {
+	return slices.SortedFunc(maps.Keys(all), posting.ID.Compare)[len(all)-most*3/4]
+}
+
+// narrowTo lets go of the dates below those that it reads again, unless the logs tell all about them.
+func (w *watch) narrowTo(reread posting.ID, looked bool) {
+	if !w.missed {
+		reread = lower(reread, w.logs.from)
+	}
+	w.letGo(reread, looked && !w.missed)
+	w.missed = false
+}
+
+// letGo raises the horizon, and owns up to what it leaves behind. It still gives any post that it finds there.
 // Even if that was settled and has just been looked at, a post of any date may yet be saved.
 func (w *watch) letGo(below posting.ID, looked bool) {
-	onlyLate := looked && w.settled.Compare(below) >= 0
-	w.events = append(w.events, api.Event{
-		Kind: api.EventSkipped, Since: timeOf(w.horizon), Until: below.Time().Add(time.Microsecond), OnlyLate: onlyLate,
-	})
-	if !onlyLate {
-		w.remembered = below
+	if below.Compare(w.horizon) <= 0 {
+		return
 	}
+	w.events = append(w.events, api.Event{
+		Kind: api.EventSkipped, Since: timeOf(w.horizon), Until: below.Time().Add(time.Microsecond),
+		OnlyLate: looked && w.settled.Compare(below) >= 0,
+	})
 	w.horizon, w.settled = below, higher(w.settled, below)
+}
+
+// skip lets go of posts that came too fast, and will not give them.
+func (w *watch) skip(below posting.ID) {
+	w.letGo(below, false)
+	w.unskipped = below
 }
 
 // timeOf gives the zero time for the lowest ID.

@@ -11,9 +11,11 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // stage is a watch on a list of posts that answers every quest exactly, unless it is down.
+// No logs tell of its changes until followLogs is called.
 type stage struct {
 	*testing.T
 	*watch
@@ -23,10 +25,13 @@ type stage struct {
 	down, relayed bool
 	quests        []quest
 	made          int
+	// logged has what the logs will tell at the next step.
+	logged changes
 }
 
 func newStage(t *testing.T) *stage {
 	s := &stage{T: t, now: noon}
+	s.logged.from = shard.Top()
 	s.watch = newWatch(func() time.Time { return s.now }, func(r *posting.Record) api.Post { return api.Post{ID: r.ID.String(), Text: r.Text, Time: r.ID.Time()} }, s.answer)
 	return s
 }
@@ -39,7 +44,7 @@ func (s *stage) answer(q quest) finding {
 	f := finding{floor: q.low, progressed: true, finished: true, relayed: s.relayed}
 	for _, post := range from(s.posts, q.low) {
 		switch {
-		case post.ID.Compare(q.high) > 0:
+		case post.ID.Compare(q.high) > 0, q.only != nil && !slices.Contains(q.only, post.ID):
 		case slices.Contains(s.tombstones, post.ID):
 			f.deleted = append(f.deleted, post.ID)
 		default:
@@ -59,6 +64,9 @@ func (s *stage) post(n int, age, gap time.Duration) {
 		id := posting.FirstAt(posting.OrderAt(s.now.Add(-age - time.Duration(n-1-i)*gap)))
 		id[30], id[31] = byte(s.made>>8), byte(s.made)
 		s.posts = append(s.posts, &posting.Record{ID: id, Text: fmt.Sprint(s.made)})
+		if s.logged.followed && (!s.relayed || s.now.Sub(id.Time()) > wire.LateAfter) {
+			s.logged.hints = append(s.logged.hints, hintKey{id: id})
+		}
 	}
 	slices.SortFunc(s.posts, func(a, b *posting.Record) int { return b.ID.Compare(a.ID) })
 }
@@ -67,7 +75,17 @@ func (s *stage) numbered(n int) posting.ID {
 	return s.posts[slices.IndexFunc(s.posts, func(r *posting.Record) bool { return r.Text == fmt.Sprint(n) })].ID
 }
 
+func (s *stage) followLogs() { s.logged.logState = logState{followed: true} }
+
+func (s *stage) remove(n int) {
+	if s.tombstones = append(s.tombstones, s.numbered(n)); s.logged.followed {
+		s.logged.deleted = append(s.logged.deleted, s.numbered(n))
+	}
+}
+
 func (s *stage) step() turn {
+	s.hear(s.logged)
+	s.logged = changes{logState: s.logged.logState}
 	t := s.turn()
 	if t.meanwhile != nil {
 		t.meanwhile()
@@ -169,8 +187,7 @@ func TestACrowdOfFollowersReadsOnlyFirstPages(t *testing.T) {
 	s.post(150, 0, time.Millisecond)
 	s.expect(20, "142-241, skipped from ever to 240, current since 240")
 	for _, q := range s.quests {
-		isForStrays := slices.Contains(s.strays(), q.low) && slices.Contains(s.strays(), q.high)
-		if (q.low != posting.ID{} || q.high != shard.Top()) && !isForStrays {
+		if (q.low != posting.ID{} || q.high != shard.Top()) && s.held[q.low] == nil {
 			t.Error("it went past the relays")
 		}
 	}
@@ -247,7 +264,7 @@ func TestAStreamThatSleptOwnsUpToWhatRelaysNoLongerHold(t *testing.T) {
 	s.now = s.now.Add(30 * time.Second)
 	s.post(1, 180*time.Second, 0)
 	s.relayed = true
-	s.expect(20, "skipped from ever to 901, current since 901")
+	s.expect(20, "skipped from ever to 901, current since 901, 141-141")
 }
 
 func TestAStreamLooksAfterWhatAFlaggedOpeningGave(t *testing.T) {

@@ -129,7 +129,7 @@ func (r *Reader) poolFor(home shard.Shard, matcher *shard.Matcher, query *text.Q
 
 // scanFor returns a scan of one term for a quest.
 func (r *Reader) scanFor(home shard.Shard, p *pool, q quest) *scan {
-	s := &scan{Reader: r, home: home, pool: p, want: q.want, enough: q.enough}
+	s := &scan{Reader: r, home: home, pool: p, want: q.want, enough: q.enough, doubted: q.only}
 	if q.reading != nil {
 		s.ration = func() bool {
 			q.reading()

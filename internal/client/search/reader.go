@@ -51,7 +51,7 @@ type Reader struct {
 	unlisted *lru.Cache[posting.Key, struct{}]
 	// authorReads has a place for each author's shard that is being read as one of many.
 	authorReads chan struct{}
-	// seats has the *seat of each ticket that a live search has given a holder.
+	// seats has the tipper of each ticket that a live search has given a holder.
 	seats sync.Map
 	// streamPace is made when it is first needed, since the Client may come after New.
 	streamPace func() *streamPace

@@ -45,6 +45,7 @@ const (
 	Try      uint8 = 34
 	Watch    uint8 = 36
 	Tip      uint8 = 37
+	Changes  uint8 = 180
 	Bring    uint8 = 38
 	Lost     uint8 = 39
 	Attest   uint8 = 44
@@ -99,6 +100,7 @@ var names = [256]string{
 	Try:      "try",
 	Watch:    "watch",
 	Tip:      "tip",
+	Changes:  "changes",
 	Bring:    "bring",
 	Lost:     "lost",
 	Attest:   "attest",

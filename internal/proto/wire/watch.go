@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -10,9 +11,13 @@ import (
 )
 
 var (
-	// WatchMethod asks a holder to send the caller tips for WatchLife. The same few are asked again and again.
+	// WatchMethod asks a holder for a shard's latest changes, and for tips. The same few are asked again and again.
 	WatchMethod = transport.Method[Watch, Watching]{
 		Code: opcode.Watch, Class: transport.Search, Spared: true, Habitual: true, Prompts: true,
+	}
+	// ChangesMethod asks a relay for the late posts and tombstones that have reached it. It keeps no watch.
+	ChangesMethod = transport.Method[Watch, Watching]{
+		Code: opcode.Changes, Class: transport.Search, Spared: true, Habitual: true, Prompts: true,
 	}
 	// TipMethod is sent twice, to the address that has asked for it, and is not answered.
 	TipMethod = transport.Method[Tip, struct{}]{
@@ -29,16 +34,37 @@ const (
 	MaxTips = 8
 	// TipRepeat is the pause before a tip's second copy. The other holders may withhold theirs.
 	TipRepeat = 500 * time.Millisecond
+
+	// ChangesKept is how far back a holder or a relay can list changes.
+	ChangesKept = 6 * time.Minute
+	// LateAfter is how long after its date a post must be stored to count as late. Any other is due within 10 s more.
+	LateAfter = 2 * time.Second
+	// MaxChangedIDs and MaxChangedTombstones keep a list of changes within one message.
+	MaxChangedIDs        = 640
+	MaxChangedTombstones = 160
+	// MaxWatchedFilterBytes bounds the filter of a Watch.
+	MaxWatchedFilterBytes = 2048
 )
 
-// Watch begins a watch on a shard's matches, or renews one if it has no shard.
+// Watch asks what has changed among a shard's matches, in order of arrival and whatever the dates.
 type Watch struct {
-	// Ticket is the caller's random name for it.
-	Ticket uint64       `cbor:"1,keyasint,omitzero"`
+	// Ticket, if set, is the caller's random name for a watch, which draws tips for WatchLife.
+	Ticket uint64 `cbor:"1,keyasint,omitzero"`
+	// Shard and Filter are left out when a watch is renewed.
 	Shard  *shard.Shard `cbor:"2,keyasint,omitzero"`
 	Filter shard.Filter `cbor:"3,keyasint,omitzero"`
-	// Heard is the highest count of news that the caller has had.
-	Heard uint32 `cbor:"4,keyasint,omitzero"`
+	// Seconds is how far back the changes go. Unlike a place in one log, that means the same to every peer.
+	Seconds uint16 `cbor:"4,keyasint,omitzero"`
+	// LateOnly leaves out the posts that are not late.
+	LateOnly bool `cbor:"5,keyasint,omitzero"`
+}
+
+// Span returns how far back the changes go.
+func (w *Watch) Span() time.Duration { return time.Duration(w.Seconds) * time.Second }
+
+// WholeSeconds rounds a span up, and brings it within what a message can hold.
+func WholeSeconds(span time.Duration) uint16 {
+	return uint16(min(max(math.Ceil(span.Seconds()), 0), math.MaxUint16))
 }
 
 // WatchState is what has become of a Watch.
@@ -46,29 +72,42 @@ type WatchState uint8
 
 // The states of a watch.
 const (
-	// WatchRefused: the peer has no lease there, or no room.
+	// WatchRefused: the peer has no lease there, no room, or no recent news.
 	WatchRefused WatchState = iota
 	WatchKept
 	// WatchUnproven: the caller must ask again, with the token that it has now.
 	WatchUnproven
-	// WatchForgotten: the peer does not know the ticket, so news may have passed untold.
+	// WatchForgotten: the peer does not know the ticket, so the caller must ask again with the shard.
 	WatchForgotten
 )
 
-// Watching answers a Watch.
+// Watching answers a Watch. Only its tombstones prove anything.
 type Watching struct {
 	State WatchState `cbor:"1,keyasint,omitzero"`
-	// News is as in a Tip.
-	News uint32 `cbor:"2,keyasint,omitzero"`
-	// Missed is the latest tip, if the caller has not heard it.
-	Missed *Tip `cbor:"3,keyasint,omitzero"`
+	// IDs are those of the posts that have come. A zero one stands for any other change, such as a hand-over.
+	IDs        []posting.ID `cbor:"2,keyasint,omitzero"`
+	Tombstones [][]byte     `cbor:"3,keyasint,omitzero"`
+	// Lacks is how many of the oldest seconds may have had changes that are not listed.
+	Lacks uint16 `cbor:"4,keyasint,omitzero"`
+	// Handed is the last order that the shard has handed over. Changes up to that may go elsewhere.
+	Handed uint64 `cbor:"5,keyasint,omitzero"`
+	// Tipless is as Last in a Tip.
+	Tipless bool `cbor:"6,keyasint,omitzero"`
+}
+
+// IsFull reports whether the next change may not fit.
+func (w *Watching) IsFull() bool {
+	return len(w.IDs) >= MaxChangedIDs || len(w.Tombstones) >= MaxChangedTombstones
+}
+
+// EndAt notes that changes of some age and older are not listed, although the request may go further back.
+func (w *Watching) EndAt(age time.Duration, request *Watch) {
+	w.Lacks = max(w.Lacks, WholeSeconds(request.Span()-age))
 }
 
 // Tip says that a watched shard has changed. It proves nothing: it is only a reason to read.
 type Tip struct {
 	Ticket uint64 `cbor:"1,keyasint,omitzero"`
-	// News counts the changes since the watch began, so that a lost tip shows.
-	News uint32 `cbor:"2,keyasint,omitzero"`
 	// ID is that of a post or, if Deleted, a tombstone. Any other change has none.
 	ID      posting.ID `cbor:"3,keyasint,omitzero"`
 	Deleted bool       `cbor:"4,keyasint,omitzero"`

@@ -35,6 +35,7 @@ type Relay struct {
 	heat     *heat
 	outlines *outlineCache
 	topics   *lru.Cache[relayKey, *topic]
+	logs     *lru.Cache[relayKey, *changeLog]
 	*rations
 
 	ctx     context.Context
@@ -45,6 +46,7 @@ type Relay struct {
 func New(cfg Config) *Relay {
 	r := &Relay{Config: cfg, heat: newHeat(), outlines: newOutlineCache(), rations: newRations()}
 	r.topics, _ = lru.New[relayKey, *topic](maxRelayed) // fails only for a size below 1
+	r.logs, _ = lru.New[relayKey, *changeLog](maxRelayed)
 	r.ctx = r.workers.Open()
 	return r
 }
@@ -52,6 +54,7 @@ func New(cfg Config) *Relay {
 // Serve makes the peer a relay for those who ask.
 func (r *Relay) Serve() {
 	wire.RelayMethod.Handle(r.Endpoint, r.serveRelay)
+	wire.ChangesMethod.Handle(r.Endpoint, r.serveChanges)
 	wire.VoteMethod.Handle(r.Endpoint, r.serveVote)
 }
 

@@ -20,7 +20,6 @@ import (
 // A live search that is turned away polls, so these bounds cost nobody a post.
 const (
 	maxWatchers, maxWatchersOfShard = 1024, 256
-	maxWatchedFilterBytes           = 2048
 	// watcherWork is the matching that one is worth in each wire.WatchRenewal: a millisecond.
 	watcherWork text.Work = 100_000
 )
@@ -30,24 +29,22 @@ type watcher struct {
 	// peer has proven its address.
 	peer    peerid.Peer
 	ticket  uint64
+	shard   shard.Shard
 	at      ring.Position
 	matcher *shard.Matcher
 	until   time.Duration
-	news    uint32
-	latest  wire.Tip
 	// tips and work are what it may still draw before refillAt.
 	tips     int
 	work     text.Work
 	refillAt time.Duration
 }
 
-// tipFor counts a new entry of the watcher's shard, and returns the tip to send, if any.
+// tipFor returns the tip to send for a new entry of the watcher's shard, if any.
 func (w *watcher) tipFor(e *shard.Entry, now time.Duration) (tip wire.Tip, send bool) {
 	if now >= w.refillAt {
 		w.tips, w.work, w.refillAt = wire.MaxTips, watcherWork, now+wire.WatchRenewal
 	}
 	if w.tips == 0 {
-		w.news++
 		return tip, false
 	}
 	if e.Record != nil && e.Shard.Content() == shard.Posts {
@@ -62,12 +59,10 @@ func (w *watcher) tipFor(e *shard.Entry, now time.Duration) (tip wire.Tip, send 
 			return tip, false
 		}
 	}
-	w.news++
 	if w.tips--; w.work <= 0 {
 		w.tips = 0
 	}
-	tip.Ticket, tip.News, tip.Last = w.ticket, w.news, w.tips == 0
-	w.latest = tip
+	tip.Ticket, tip.Last = w.ticket, w.tips == 0
 	return tip, true
 }
 
@@ -77,36 +72,36 @@ type watchers struct {
 	all []*watcher
 }
 
-// keep begins or renews a watch, wherever isHeld allows. matcher is the request's.
+// keep begins or renews a watch, wherever isHeld allows, and returns a copy of it. matcher is the request's.
 func (ws *watchers) keep(
 	from peerid.Peer, request wire.Watch, matcher *shard.Matcher, isHeld func(ring.Position) bool, now time.Duration,
-) wire.Watching {
+) (watcher, wire.WatchState) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	ws.all = slices.DeleteFunc(ws.all, func(w *watcher) bool { return now > w.until })
-	i := slices.IndexFunc(ws.all, func(w *watcher) bool { return w.ticket == request.Ticket && w.peer.ID == from.ID })
+	isIt := func(w *watcher) bool { return w.ticket == request.Ticket && w.peer.ID == from.ID }
+	ws.all = slices.DeleteFunc(ws.all, func(w *watcher) bool { return now > w.until || request.Shard != nil && isIt(w) })
+	i := slices.IndexFunc(ws.all, isIt)
 	if i < 0 {
 		if request.Shard == nil {
-			return wire.Watching{State: wire.WatchForgotten}
+			return watcher{}, wire.WatchForgotten
 		}
-		at := request.Shard.Position()
-		if !ws.hasRoom(from, maxWatchers, func(*watcher) bool { return true }) ||
-			!ws.hasRoom(from, maxWatchersOfShard, func(w *watcher) bool { return w.at == at }) {
-			return wire.Watching{State: wire.WatchRefused}
+		w := &watcher{ticket: request.Ticket, shard: *request.Shard, at: request.Shard.Position(), matcher: matcher}
+		switch {
+		case request.Ticket == 0 && isHeld(w.at): // it wants no tips
+			return *w, wire.WatchKept
+		case !ws.hasRoom(from, maxWatchers, func(*watcher) bool { return true }),
+			!ws.hasRoom(from, maxWatchersOfShard, func(other *watcher) bool { return other.at == w.at }):
+			return watcher{}, wire.WatchRefused
 		}
-		i, ws.all = len(ws.all), append(ws.all, &watcher{ticket: request.Ticket, at: at, matcher: matcher})
+		i, ws.all = len(ws.all), append(ws.all, w)
 	}
 	w := ws.all[i]
 	if !isHeld(w.at) {
 		ws.all = slices.Delete(ws.all, i, i+1)
-		return wire.Watching{State: wire.WatchRefused}
+		return watcher{}, wire.WatchRefused
 	}
 	w.peer, w.until = from, now+wire.WatchLife
-	kept := wire.Watching{State: wire.WatchKept, News: w.news}
-	if w.latest.News > request.Heard {
-		kept.Missed = new(w.latest)
-	}
-	return kept
+	return *w, wire.WatchKept
 }
 
 // hasRoom lets a host have no more of some places than it leaves free. It needs mu.
@@ -143,7 +138,7 @@ func (r *Replica) serveWatch(ctx context.Context, from peerid.Peer, request wire
 	if !transport.Proven(ctx) {
 		return wire.Watching{State: wire.WatchUnproven}, nil
 	}
-	if len(request.Filter.Text)+len(request.Filter.Among) > maxWatchedFilterBytes {
+	if len(request.Filter.Text)+len(request.Filter.Among) > wire.MaxWatchedFilterBytes {
 		return wire.Watching{State: wire.WatchRefused}, nil
 	}
 	matcher, err := request.Filter.Compile()
@@ -154,7 +149,13 @@ func (r *Replica) serveWatch(ctx context.Context, from peerid.Peer, request wire
 		role := r.RoleAt(at)
 		return role.Current && !role.Partial && !r.awaits(at)
 	}
-	return r.watchers.keep(from, request, matcher, isHeld, r.Clock.Elapsed()), nil
+	now := r.Clock.Elapsed()
+	w, state := r.watchers.keep(from, request, matcher, isHeld, now)
+	reply := wire.Watching{State: state, Tipless: w.tips == 0 && now < w.refillAt}
+	if state == wire.WatchKept {
+		err = r.listChanges(ctx, w.shard, w.matcher, &request, &reply)
+	}
+	return reply, err
 }
 
 // tipWatchers follows the sync of a new entry.

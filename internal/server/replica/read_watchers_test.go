@@ -14,10 +14,11 @@ import (
 
 func TestWhatAHolderKeepsAndSendsForWatchersIsBounded(t *testing.T) {
 	var ws watchers
-	ask := func(ticket int, of *shard.Shard, now time.Duration) wire.Watching {
+	ask := func(ticket int, of *shard.Shard, now time.Duration) wire.WatchState {
 		isHeld := func(ring.Position) bool { return true }
 		from := peerid.Peer{Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(ticket >> 8), byte(ticket)}), 1)}
-		return ws.keep(from, wire.Watch{Ticket: uint64(ticket), Shard: of}, nil, isHeld, now)
+		_, state := ws.keep(from, wire.Watch{Ticket: uint64(ticket + 1), Shard: of}, nil, isHeld, now)
+		return state
 	}
 	for ticket := range 2 * maxWatchers {
 		ask(ticket, &shard.Shard{Home: ring.Position(ticket / (maxWatchersOfShard + 1) << 32)}, 0)
@@ -33,13 +34,13 @@ func TestWhatAHolderKeepsAndSendsForWatchersIsBounded(t *testing.T) {
 	if len(tips) != maxWatchersOfShard*wire.MaxTips || !tips[len(tips)-1].Last {
 		t.Errorf("one shard drew %d tips, the last of them %+v", len(tips), tips[len(tips)-1])
 	}
-	if renewed := ask(0, nil, 2*time.Second); renewed.News != changes || renewed.Missed.News != wire.MaxTips {
+	if renewed := ask(0, nil, 2*time.Second); renewed != wire.WatchKept {
 		t.Errorf("a renewal gets %+v", renewed)
 	}
 	if left := ws.tipsFor(&shard.Entry{}, wire.WatchLife+time.Second); len(left) != 1 {
 		t.Errorf("%d watchers are told, though one has renewed", len(left))
 	}
-	if late := ask(1, nil, wire.WatchLife+time.Second); late.State != wire.WatchForgotten {
+	if late := ask(1, nil, wire.WatchLife+time.Second); late != wire.WatchForgotten {
 		t.Errorf("a late renewal gets %+v", late)
 	}
 }
@@ -49,8 +50,9 @@ func TestOneHostLeavesWatchesForOthers(t *testing.T) {
 		var ws watchers
 		ask := func(host string, ticket int) wire.WatchState {
 			from := peerid.Peer{Addr: netip.AddrPortFrom(netip.MustParseAddr(host), uint16(ticket))}
-			request := wire.Watch{Ticket: uint64(ticket), Shard: &shard.Shard{Home: ring.Position(ticket % shards << 32)}}
-			return ws.keep(from, request, nil, func(ring.Position) bool { return true }, 0).State
+			request := wire.Watch{Ticket: uint64(ticket + 1), Shard: &shard.Shard{Home: ring.Position(ticket % shards << 32)}}
+			_, state := ws.keep(from, request, nil, func(ring.Position) bool { return true }, 0)
+			return state
 		}
 		for ticket := range maxWatchers {
 			ask(fmt.Sprintf("2001:db8::%x", ticket), ticket)

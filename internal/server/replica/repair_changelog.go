@@ -15,14 +15,15 @@ import (
 
 const (
 	// A neighbour that is further behind than this compares summaries instead. Most naps are shorter.
-	changesKept    = 6 * time.Minute
+	changesKept    = wire.ChangesKept
 	maxChangesKept = 16384
 )
 
 // changelog lists what was stored lately, so that neighbours copy each new entry for eight bytes
-// of heartbeat, with no comparing of sets that are always a few writes apart.
+// of heartbeat, with no comparing of sets that are always a few writes apart. Live searches read it too.
 type changelog struct {
-	run uint32
+	run   uint32
+	began time.Time
 	// commits is Store.Commits.
 	commits func() uint64
 
@@ -52,7 +53,10 @@ type batch struct {
 }
 
 func newChangelog(run uint32, commits func() uint64) *changelog {
-	return &changelog{run: run | 1, commits: commits, synced: map[uint64]shard.Key{}, claims: map[ring.Position]struct{}{}}
+	return &changelog{
+		run: run | 1, began: time.Now(), commits: commits,
+		synced: map[uint64]shard.Key{}, claims: map[ring.Position]struct{}{},
+	}
 }
 
 // begin logs entries, given by tag, that are about to be synced. finish must follow.

@@ -124,7 +124,7 @@ func TestInventedTipsChangeNothingThatAStreamSays(t *testing.T) {
 		ticket, _ := tickets.Load(liar)
 		id := Must(posting.ParseID(post.ID))
 		for i := range uint32(600) {
-			tip := wire.Tip{Ticket: ticket.(uint64), News: i * i, ID: id, Deleted: true, Last: i%2 == 0}
+			tip := wire.Tip{Ticket: ticket.(uint64), ID: id, Deleted: true, Last: i%2 == 0}
 			if i%3 == 0 {
 				tip.ID, tip.Deleted = id.Next(), false
 			}

@@ -1,5 +1,7 @@
 # A stream with relays reported no delete below its newest hundred posts
 
+Streams now [go by arrival](../../decisions/live-searches-by-arrival.md), which cures what is left below, except in ranges that were handed over.
+
 **Found by** the fix for [late posts of hot queries](live-hot-misses-late-post.md), which left it.
 
 **How it showed.** A stream gave a post, 150 more followed, and its author deleted it. The stream said nothing for as long as the query had relays.

@@ -1,5 +1,7 @@
 # A stream did not give a post of a date that it had let go
 
+Streams now [go by arrival](../../decisions/live-searches-by-arrival.md), which cures what is left below, except in ranges that were handed over.
+
 **Found by** [the fix that made streams own up to it](live-hot-misses-late-post.md). It is fixed only in part.
 
 **How it showed.** A query with relays and five posts a second lets a date go after 20 s. A phone's post that was saved later than that was never given.

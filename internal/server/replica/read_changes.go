@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/data/text"
+	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// listingWork is the matching that one list of changes is worth: 20 ms.
+const listingWork text.Work = 2_000_000
+
+// arrival is an entry that was stored some time ago.
+type arrival struct {
+	key shard.Key
+	age time.Duration
+}
+
+// arrivals returns what has been stored at a position within some span, newest first.
+// Nothing is left out that is younger than reach. A bulk copy ends the list, since the log does not name its entries.
+func (l *changelog) arrivals(
+	ctx context.Context, at ring.Position, within time.Duration,
+) (found []arrival, reach time.Duration, err error) {
+	l.mu.Lock()
+	open, end := slices.Clone(l.open), l.first+uint64(len(l.changes))
+	l.mu.Unlock()
+	for _, b := range open {
+		if !async.Await(ctx, b.done) {
+			return nil, 0, ctx.Err()
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now, here := time.Now(), spans{{Lo: at, Hi: at}}
+	if reach = min(changesKept, now.Sub(l.began)); len(l.changes) == maxChangesKept {
+		reach = min(reach, now.Sub(l.changes[0].at))
+	}
+	for _, c := range slices.Backward(l.changes[:max(end, l.first)-l.first]) {
+		age := now.Sub(c.at)
+		if age > within {
+			break
+		}
+		if !here.overlaps(c.span) {
+			continue
+		}
+		if c.tag == 0 {
+			return found, min(reach, age), nil
+		}
+		if key, synced := l.synced[c.tag]; synced {
+			found = append(found, arrival{key, age})
+		}
+	}
+	return found, reach, nil
+}
+
+// listChanges adds to a reply what a Watch asks about a shard.
+func (r *Replica) listChanges(
+	ctx context.Context, s shard.Shard, matcher *shard.Matcher, request *wire.Watch, reply *wire.Watching,
+) error {
+	arrivals, reach, err := r.changes.arrivals(ctx, s.Position(), request.Span())
+	if err != nil {
+		return err
+	}
+	reply.EndAt(reach, request)
+	now, work := r.Clock.Now(), listingWork
+	return r.Store.View(func(tx store.Reader) error {
+		reply.Handed = lastHanded(tx, s)
+		for _, a := range arrivals {
+			if reply.IsFull() || work <= 0 {
+				reply.EndAt(a.age, request)
+				break
+			}
+			at, id := shard.SplitKey(a.key[:])
+			value := shard.Value(tx.Get(store.Postings, a.key[:]))
+			switch isPrompt := id.Order() > posting.OrderAt(now.Add(-a.age-wire.LateAfter)); {
+			case value == nil || !s.Has(at, value): // a hand-over has taken it, or it is another shard's
+			case len(value.Record()) == 0 || s.Content() != shard.Posts:
+				reply.IDs = append(reply.IDs, posting.ID{})
+			case !matcher.Concerns(id):
+			case posting.KindOf(value.Record()) == posting.Tombstone:
+				reply.Tombstones = append(reply.Tombstones, bytes.Clone(value.Record()))
+			case !isPrompt || !request.LateOnly:
+				matches, spent := matcher.WeighStored(value)
+				if work -= entryWork + spent; matches {
+					reply.IDs = append(reply.IDs, id)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// lastHanded returns the end of a shard's latest hand-over, or 0.
+func lastHanded(tx store.Reader, s shard.Shard) (last uint64) {
+	descendShard(tx, s, shard.Top().Next(), posting.LastAt(math.MaxUint64), func(id posting.ID, _ shard.Value) bool {
+		h, _ := shard.HandoverOf(id)
+		last = h.Range.Last()
+		return false
+	})
+	return last
+}
