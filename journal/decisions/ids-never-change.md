@@ -24,7 +24,9 @@ The table of first ids stays, since stores have it. It now also leads from a con
 a client that polls the receipt, or deletes by the id that it has, needs no change. Labels and queries no longer use it.
 
 One case is signed anew without a question: a post that meets a purge before its request has been answered. Nobody has
-its id then.
+its id then. The first version did that inside the outbox for dated drafts too. It thereby skipped the look for the draft's
+earlier ids, so a device that had missed two purges brought back a post that the second had deleted. Such a draft is now
+refused inside the peer, and made again from the start. On a slow link its id is out by then, and it is held.
 
 ## What it costs
 

@@ -113,6 +113,10 @@ These compare the commits before and after this change, [that of ids](ids-never-
 
 That storm has no purges, and its authors were shared already. One seed cannot tell these tails from chance.
 
+Until its cutoff, other devices cannot know of a purge, so it takes what they backdate meanwhile, as it always did.
+Announcing the epoch first would end that, but after a cancel one draft would then have two live ids.
+From the cutoff on, its sweep spares posts of its epoch. The first version forgot that.
+
 A purge cannot be cancelled in its last 10 s, when all that showed is gone anyway. A draft of a purged date needs one
 read, to learn whether it is one of the deleted, and so gets a 503 offline. A post with an epoch gets another id if it
 is exported to another network.

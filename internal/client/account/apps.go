@@ -185,7 +185,11 @@ func (a *Account) Verify(signed api.Prepared) (*posting.Record, error) {
 		err = posting.ErrMalformed
 	}
 	if err == nil {
-		err = a.publisher.Verifier.Verify(record)
+		verifier := *a.publisher.Verifier
+		if _, unknown := a.publisher.Receipt(record.ID); record.Kind == posting.Tombstone && unknown == nil {
+			verifier.Now = record.ID.Time // its post may be held here for its date
+		}
+		err = verifier.Verify(record)
 	}
 	if errors.Is(err, posting.ErrFuture) && !a.clock.Confirmed() { // it may be this peer's clock that is behind
 		return nil, errTimeUnheard

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -77,11 +78,14 @@ func hasVersion(tx store.Reader, name string, post *posting.Record, mark source.
 
 // sharedBy returns the posts of an import that another import has too.
 func sharedBy(tx store.Reader, author posting.Key, name string) []posting.ID {
-	names := importsOf(tx, author)
+	others := map[posting.ID]bool{}
+	for _, other := range importsOf(tx, author) {
+		if other != name {
+			maps.Copy(others, membersOf(tx, purgeOrder{Author: author, Import: other}))
+		}
+	}
 	return slices.DeleteFunc(notedIn(tx, author, name), func(id posting.ID) bool {
-		return !slices.ContainsFunc(names, func(other string) bool {
-			return other != name && stands(tx.Get(store.Meta, noteKey(author, other, id)))
-		})
+		return !others[publish.CurrentIn(tx, id)]
 	})
 }
 
@@ -203,7 +207,9 @@ func (a *Account) importNames(author posting.Key) ([]string, error) {
 
 // imported returns the posts of an import. Those that were refused or have been deleted are not among them.
 func (a *Account) imported(author posting.Key, name string) (ids []posting.ID, err error) {
-	ids, err = store.Read(a.store, func(tx store.Reader) []posting.ID { return notedIn(tx, author, name) })
+	ids, err = store.Read(a.store, func(tx store.Reader) []posting.ID {
+		return slices.Collect(maps.Keys(membersOf(tx, purgeOrder{Author: author, Import: name})))
+	})
 	return slices.DeleteFunc(ids, func(id posting.ID) bool {
 		receipt, err := a.publisher.Receipt(id)
 		return err != nil || receipt.State == api.Deleted

@@ -221,7 +221,8 @@ func (o purgeOrder) repeated() repeat {
 // takes reports whether the order deletes a post, or would if it were confirmed. own says that this peer has made that.
 func (o purgeOrder) takes(id posting.ID, own bool) bool {
 	_, listed := slices.BinarySearchFunc(o.Listed, id, posting.ID.Compare)
-	if epoch := o.Record.PurgeEpoch(); epoch > 0 && epoch < posting.MaxEpoch && id.Epoch() >= epoch {
+	epoch := o.Record.PurgeEpoch()
+	if o.Stage == running && epoch > 0 && epoch < posting.MaxEpoch && id.Epoch() >= epoch {
 		return listed || o.sparesNone() // it was made after the cutoff, whatever its date
 	}
 	date := id.Order()

@@ -2,6 +2,7 @@ package account
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -15,6 +16,14 @@ func (a *Account) publishDraft(ctx context.Context, draft api.Draft) (api.Receip
 		return api.Receipt{}, err
 	}
 	defer release()
+	receipt, err := a.publishAs(ctx, author, draft)
+	if errors.Is(err, publish.ErrPurged) { // the replicas have shown the last purge of its date
+		return a.publishAs(ctx, author, draft)
+	}
+	return receipt, err
+}
+
+func (a *Account) publishAs(ctx context.Context, author posting.Signer, draft api.Draft) (api.Receipt, error) {
 	post, err := a.composePost(ctx, author, draft, 0)
 	if err != nil {
 		return api.Receipt{}, err

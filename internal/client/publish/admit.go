@@ -150,7 +150,7 @@ func (j *job) giveBack(record *posting.Record) {
 // freeSlot gives back that of a write which has ended unsent. Should a replica have its claim, the next write is told to take another.
 func (j *job) freeSlot() {
 	dropped := j.unlessDropped(func() error { return nil })
-	cancelled := errors.Is(dropped, errCancelled) || errors.Is(dropped, errReposted)
+	cancelled := errors.Is(dropped, errCancelled) || errors.Is(dropped, errReposted) || errors.Is(dropped, ErrPurged)
 	if (cancelled || j.saved) && !j.Sent && !j.isDuty() {
 		j.slots.release(j.record.Author, j.Slot)
 		j.slots.uncount(j.record)

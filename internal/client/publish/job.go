@@ -53,6 +53,8 @@ type job struct {
 	submitted time.Duration
 	// inTouch is like vigil, but counts calls at the gate too.
 	vigil, inTouch vigil
+	// unsent is the post of a delete that ends without a tombstone.
+	unsent *posting.Record
 	// anchored says that a post is saved on its author's shard, where a purge will list it.
 	anchored bool
 	// planned is an edit's, until the peer stops.

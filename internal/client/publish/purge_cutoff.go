@@ -1,9 +1,7 @@
 package publish
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -81,7 +79,7 @@ func (j *job) meetCutoff(cutoff *posting.Record) {
 		j.dropWithdrawn()
 		return
 	}
-	if inRequest && purges && errors.Is(j.unlessDropped(j.repostIfUntold), errReposted) {
+	if inRequest && purges && j.unlessDropped(j.endIfUntold) != nil {
 		return
 	}
 	cameFirst := !purges && (inRequest || j.wasOnlineAfter(cutoff.ID))
@@ -89,12 +87,16 @@ func (j *job) meetCutoff(cutoff *posting.Record) {
 	_ = j.changeCaution(func(c caution) caution { return c.met(cutoff.ID, cameFirst) })
 }
 
-// repostIfUntold returns errReposted if it has. It needs the lock of fate.
-func (j *job) repostIfUntold() error {
-	if !j.untold {
-		return nil
+// endIfUntold ends the job of a purged post whose ID nobody knows, and returns why. It needs the lock of fate.
+func (j *job) endIfUntold() error {
+	switch _, signs := j.secretOf(j.record.Author); {
+	case !j.untold || !signs:
+	case !j.inOutbox.Load():
+		j.drop(ErrPurged)
+	case j.unheardOf: // any other may be one that has been deleted, which only its request can look into
+		_ = j.repost() // or else it is held
 	}
-	return cmp.Or(j.repost(), errReposted)
+	return j.dropped
 }
 
 // wasOnlineAfter reports whether the job's post was taken after a purge began, and has been in touch ever since.

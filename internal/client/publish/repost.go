@@ -18,6 +18,9 @@ import (
 //	"redated/" | hash of the author (12) | the first ID  →  the new ID
 
 var (
+	// ErrPurged refuses a post that has met a purge of its date. The same draft then makes one that passes it.
+	ErrPurged = api.Errorf(api.ErrUnavailable, "the post has met a purge of its date; try again")
+
 	errReposted = errors.New("another post has taken this one's place")
 	errNeedsKey = api.Errorf(api.ErrConflict, "only its app can sign this post anew; delete it, and send it again")
 )
@@ -67,6 +70,9 @@ func (j *job) repost() error {
 	anew, err := signer.Like(post).InEpoch(j.EpochAt(post.Author, date)).Post(date, post.Text)
 	if err == nil {
 		err = cmp.Or(j.Barred(post), j.Barred(anew))
+	}
+	if err == nil && anew.ID == post.ID { // the disk has not taken the purge
+		err = ErrPurged
 	}
 	if err != nil {
 		return err

@@ -76,7 +76,7 @@ func (j *job) rest() {
 
 func (j *job) prepare() error {
 	switch {
-	case j.relieved():
+	case j.relieved() || j.deletesUnsendablePost():
 		return errNeedless
 	case j.mustWait(j.subject):
 		return errAgain
@@ -88,6 +88,18 @@ func (j *job) prepare() error {
 		j.lookAhead(j.shards(), j.subject, j.ticket)
 	}
 	return nil
+}
+
+// deletesUnsendablePost reports whether the job's tombstone has taken the place of a post that is dated ahead, and has
+// never left. No replica would take either until that date, so dropping the post is all that there is to do.
+func (j *job) deletesUnsendablePost() bool {
+	if !j.Unfinished || j.Sent || j.Admitted || j.Admission != nil || j.PostCaution.Copied || j.record != j.subject {
+		return false
+	}
+	if post, err := posting.Parse(j.Former[0]); err == nil && j.isAhead(post) {
+		j.unsent = post
+	}
+	return j.unsent != nil
 }
 
 // mustWait reports whether a post may not go yet, whatever the network says.
@@ -245,6 +257,9 @@ func (j *job) finish() (err error) {
 			return nil
 		case j.subject.Kind == posting.Tombstone:
 			receipt = kept{State: api.Deleted}
+			if j.unsent != nil { // another device's delete of the post is still ours to finish
+				receipt = cancelledReceipt(j.unsent)
+			}
 		}
 		return receipt.put(w, id)
 	})

@@ -51,6 +51,8 @@ type task struct {
 	Asked bool `cbor:"40,keyasint,omitzero"`
 	// Recalled says that a tombstone may be among its author's recalls, from which nothing takes it back.
 	Recalled bool `cbor:"31,keyasint,omitzero"`
+	// Upgraded is false in a store of up to version 4.
+	Upgraded bool `cbor:"42,keyasint,omitzero"`
 	// Edit is set for a profile, unless it is a duty.
 	Edit *profile.Edit `cbor:"50,keyasint,omitzero"`
 }
@@ -68,14 +70,18 @@ func decodeTask(encoded []byte) (t task, record *posting.Record, err error) {
 			return t, nil, err
 		}
 	}
-	t.upgrade()
 	if record, err = posting.Parse(t.Record); err == nil {
+		t.upgrade(record)
 		t.upgradeEdit(encoded, record)
 	}
 	return t, record, err
 }
 
-func (t *task) put(w store.Writer, key []byte) error { return store.PutCBOR(w, store.Outbox, key, t) }
+func (t *task) put(w store.Writer, key []byte) error {
+	stored := *t
+	stored.Upgraded = true
+	return store.PutCBOR(w, store.Outbox, key, &stored)
+}
 
 func taskKey(id posting.ID, sum posting.Sum) []byte { return append(id[:], sum[:]...) }
 

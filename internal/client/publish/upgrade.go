@@ -67,8 +67,7 @@ func (p *Publisher) deletePurged(
 		covers := func(cutoff *posting.Record) bool {
 			// Such a cutoff's number is its time, and a second, one lower, says that its purge has ended.
 			ended := held[posting.EarlierCutoffID(author, cutoff.ID.Order(), cutoff.ID.Number()-1)]
-			lifted, _ := store.Get(p.Store, store.Meta, append(keyOf(metakey.LiftedPrefix, author), cutoff.ID[:]...))
-			return ended && lifted == nil && cutoff.ID.CutsOff(id, accepted) // this peer's own purges were lifted
+			return ended && !p.wasOwn(cutoff) && cutoff.ID.CutsOff(id, accepted)
 		}
 		if !ok || !slices.ContainsFunc(recalls, covers) {
 			continue
@@ -80,6 +79,17 @@ func (p *Publisher) deletePurged(
 		err = errors.Join(err, failure)
 	}
 	return err
+}
+
+// wasOwn reports whether an earlier release's cutoff is that of a purge on this peer, which saw to its posts itself.
+func (p *Publisher) wasOwn(cutoff *posting.Record) bool {
+	key := append(keyOf(metakey.LiftedPrefix, cutoff.Author), cutoff.ID[:]...)
+	return store.Peek(p.Store, func(tx store.Reader) (found bool) {
+		for range store.Under(tx, store.Meta, key) { // its value is empty
+			found = true
+		}
+		return found
+	})
 }
 
 func (p *Publisher) noteChecked(posts map[posting.ID]uint64) error {
@@ -111,8 +121,12 @@ func decodeFirstTask(encoded []byte) (task, error) {
 	}, err
 }
 
-// upgrade is for a task from a store of version 3.
-func (t *task) upgrade() { t.Caution.Copied, t.Unconfirmed = t.Caution.Copied || t.Unconfirmed, false }
+// upgrade holds a task that a store of version 3 held, and an earlier release's part of a list of mutes.
+// That release told of a list's withdrawal by a note, which nothing reads any more.
+func (t *task) upgrade(record *posting.Record) {
+	t.Caution.Copied = t.Caution.Copied || t.Unconfirmed || !t.Upgraded && record.IsSetRecord()
+	t.Unconfirmed = false
+}
 
 // respelledAtOnce is about five minutes' work, which a restart may make a peer repeat.
 const respelledAtOnce = 512

@@ -1,10 +1,13 @@
 package purges_test
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -54,5 +57,76 @@ func TestAPurgeThatIsInterruptedAfterItsCutoffSparesALaterImport(t *testing.T) {
 		w.Drain(phone)
 		time.Sleep(Due)
 		w.ExpectShown("tide", imported)
+	})
+}
+
+func TestADeviceThatHasMissedTwoPurgesBringsBackNoPostOfTheSecond(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		laptop, draft := w.LaptopOf(phone), api.Draft{Text: "tide", Time: time.Unix(1000, 0)}
+		w.Purge(laptop, api.Purge{All: true})
+		w.Save(laptop, draft)
+		w.Purge(laptop, api.Purge{All: true})
+		if state := Must(phone.Publish(w.Ctx, draft)).State; state != api.Deleted {
+			t.Errorf("the draft is %s", state)
+		}
+		time.Sleep(Due)
+		w.ExpectShown("tide")
+	})
+}
+
+func TestABackdatedPostPassesTwoKindsOfPurgeWithoutAQuestion(t *testing.T) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		w.Purge(laptop, api.Purge{All: true})
+		w.Purge(laptop, api.Purge{All: true, Until: time.Unix(2000, 0)})
+		w.Save(phone, api.Draft{Text: "tide", Time: time.Unix(1000, 0)})
+	})
+}
+
+func TestAPostThatTwoImportsHaveIsSparedThoughAPurgeGaveItAnotherID(t *testing.T) {
+	for _, offline := range []bool{false, true} {
+		t.Run(fmt.Sprint("offline=", offline), func(t *testing.T) {
+			InWorld(t, 6, 100, func(t *testing.T, w *World) {
+				phone, draft := w.Phone(), api.Draft{Text: "tide", Time: time.Unix(1000, 0), Import: "first"}
+				w.Purge(w.LaptopOf(phone), api.Purge{All: true})
+				Offline(phone, offline)
+				first := Must(phone.Publish(w.Ctx, draft))
+				if Offline(phone, false); offline {
+					Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByPurge)[0].ID))
+				}
+				draft.Import = "second"
+				w.Save(phone, draft)
+				if spared := w.Purge(phone, api.Purge{Import: "second"}).Spared; spared != 1 {
+					t.Errorf("%d posts are spared", spared)
+				}
+				time.Sleep(Due)
+				w.ExpectShown("tide", Must(phone.Receipt(w.Ctx, first.ID)))
+			})
+		})
+	}
+}
+
+// Until its cutoff a purge can be cancelled, so it has left nothing by which another device could know of it.
+func TestKnownBugAPurgeThatStoppedBeforeItsCutoffTakesALaterImport(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		for range 20 {
+			w.Save(phone, api.Draft{Text: "ebb"})
+		}
+		awaitFirstDelete(w, phone)
+		w.Kill(phone)
+		time.Sleep(time.Minute)
+		w.Save(laptop, api.Draft{Text: "tide", Time: time.Unix(1000, 0)})
+		w.Start(phone)
+		w.Drain(phone)
+		knownbug.Always(t, func() error {
+			if len(w.FindAll(w.Peers[0], "tide", 1)) == 0 {
+				return errors.New("a purge has deleted a post that was made after it began")
+			}
+			return nil
+		})
 	})
 }

@@ -18,14 +18,13 @@ func cancelOfflinePurge(w *World, p *Peer) {
 	Must(p.Cancel(w.Ctx, held))
 }
 
-// cancelPurgeHalfway cancels one that has deleted its first post.
-func cancelPurgeHalfway(w *World, p *Peer) {
+// awaitFirstDelete orders a purge, and returns its id once it has deleted a post.
+func awaitFirstDelete(w *World, p *Peer) string {
 	go func() { _, _ = p.DeletePosts(w.Ctx, api.Purge{All: true}) }()
 	for ; ; time.Sleep(time.Millisecond) {
 		for _, write := range Must(p.Pending(w.Ctx)) {
 			if write.Kind == api.PurgeWrite && write.Deleted > 0 {
-				Must(p.Cancel(w.Ctx, write.ID))
-				return
+				return write.ID
 			}
 		}
 	}
@@ -38,7 +37,7 @@ func TestAPurgeThatIsCancelledHalfwayLeavesTheRestAndHoldsNothing(t *testing.T) 
 		for range posts {
 			w.Save(laptop, api.Draft{Text: "tide"})
 		}
-		cancelPurgeHalfway(w, laptop)
+		Must(laptop.Cancel(w.Ctx, awaitFirstDelete(w, laptop)))
 		w.Drain(laptop)
 		left := w.FindAll(w.Peers[0], "tide", api.MaxLimit)
 		Offline(phone, false)

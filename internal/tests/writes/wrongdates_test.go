@@ -3,10 +3,13 @@ package writes_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/disk/store"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -77,6 +80,51 @@ func TestADeleteOfTheFirstIDTakesThePostThatAConfirmHasMade(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDeletingAPostThatIsHeldForItsDateEndsAtOnce(t *testing.T) {
+	for name, as := range map[string]func(*Peer) api.Peer{"local": func(p *Peer) api.Peer { return p }, "app": App} {
+		t.Run(name, func(t *testing.T) {
+			InWorld(t, 6, 100, func(t *testing.T, w *World) {
+				phone := w.Phone()
+				w.RestartOffline(phone, 10*time.Minute)
+				deleted := w.Pend(as(phone), api.Draft{Text: "regret"})
+				w.Pend(as(phone), api.Draft{Text: "regret"})
+				Offline(phone, false)
+				w.ExpectHeld(phone, api.ByClock, api.ByClock)
+				if state := Must(as(phone).Delete(w.Ctx, deleted.ID, "")); state != api.Saved {
+					t.Errorf("the delete is %s", state)
+				}
+				w.Purge(as(phone), api.Purge{All: true})
+				w.ExpectListed(phone)
+				time.Sleep(15 * time.Minute)
+				w.ExpectShown("regret")
+			})
+		})
+	}
+}
+
+func TestAnIDThatAnEarlierReleaseReplacedStillLeadsToItsPost(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		post := w.Save(phone, api.Draft{Text: "ferry"})
+		current := Must(posting.ParseID(post.ID))
+		first := current
+		first[4]-- // as a slow clock had dated it
+		w.Kill(phone)
+		disk := phone.Disk.Open()
+		Must(0, errors.Join(disk.Update(func(tx store.Writer) error {
+			return tx.Put(store.Meta, slices.Concat([]byte("redated/"), first[8:20], first[:]), current[:])
+		}), disk.Close()))
+		w.Start(phone)
+		time.Sleep(Due)
+		if receipt := Must(phone.Receipt(w.Ctx, first.String())); receipt.ID != post.ID || receipt.State != api.Saved {
+			t.Errorf("its receipt is %+v", receipt)
+		}
+		Must(phone.Delete(w.Ctx, first.String(), ""))
+		time.Sleep(Due)
+		w.ExpectShown("ferry")
+	})
 }
 
 func TestAnAppsDeleteIsNotCalledInvalidByAnUnconfirmedClock(t *testing.T) {
