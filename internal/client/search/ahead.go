@@ -42,10 +42,13 @@ const letterSlack = 20 * time.Millisecond
 // that one is coming. No contact can make the reader wait longer than its own request would take.
 func (g *gather) expectLetters(calls []quorum.Target) {
 	for i, to := range calls {
-		if _, expected := g.heldBack[to.ID]; expected {
+		if _, expected := g.heldBack[to.ID]; expected || to.Aside {
 			continue
 		}
 		within := g.letterDueIn(to.Peer, to.Role)
+		if !to.Records { // references cost little, and must have time to come if the contact keeps the letter
+			within = min(within, quickLetter)
+		}
 		if calls[i].ByLetter = within > 0 || to.Role == wire.AsReplica; calls[i].ByLetter {
 			calls[i].After = min(within, g.TimeToAnswer())
 			g.heldBack[to.ID] = calls[i].After

@@ -62,7 +62,7 @@ type gather struct {
 
 func newGather(plan readPlan, p *pool) *gather {
 	g := &gather{readPlan: plan, pool: p, heldBack: map[peerid.ID]time.Duration{}}
-	g.AllSeven = plan.hurried
+	g.AllSeven = plan.hurried || plan.sparing
 	g.Records, g.counsel.spare = g.sendsRecords, slices.Concat(plan.given, plan.rumoured)
 	return g
 }

@@ -160,7 +160,7 @@ func (p *player) begin(typical time.Duration) {
 		pool.add(oldPosts[0])
 		s.markers = markers{wire.MarkOf(oldPosts[0].ID): {s.home}}
 		for _, by := range p.list("by") {
-			s.markingReads = map[shard.Shard]markingRead{s.home: {markedBy: []peerid.ID{by.ID}}}
+			s.markingReads = map[shard.Shard]markingRead{s.home: {markedBy: map[peerid.ID]claims{by.ID: {implied: true}}}}
 		}
 	}
 	plan := s.planRead(p.link, &source{shard: s.home, high: shard.Top(), first: true}, posting.ID{}, 0, true)

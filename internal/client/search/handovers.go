@@ -13,7 +13,7 @@ const maxLoneHandovers = 4
 
 // handoversOf returns the hand-overs to follow, and the number of shards behind those that neither a quorum shows nor
 // enough pages lack. Nobody relies on a hand-over before every replica with a lease has it, so one that five pages lack
-// is left. One that just four lack is contested: they may be hiding it, so it is followed unless that costs too much.
+// is left. One that just four lack is contested: they may be hiding it, so it is followed if that costs little.
 func (g *gather) handoversOf(
 	pages []rankedPage, floor posting.ID, enough standard,
 ) (follow []shard.Handover, lone int, contested bool) {
@@ -31,6 +31,7 @@ func (g *gather) handoversOf(
 		switch contested = contested || denied; {
 		case n >= g.Needs():
 			follow = append(follow, h)
+		case denied && n < witnesses: // or one inventor would cost every reader two round trips
 		case denied:
 			doubtful, behindDoubtful = append(doubtful, h), behindDoubtful+1<<h.LaneBits
 		default:

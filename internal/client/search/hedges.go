@@ -40,10 +40,10 @@ func (g *gather) askReplicas(gathered) {
 	}
 }
 
-// standbysDue: the reader is hurried, or the replicas are late and not just busy, too few, in doubt or divided.
+// standbysDue: the read asks all seven at once, or the replicas are late and not just busy, too few, in doubt or divided.
 func (g *gather) standbysDue(got gathered) bool {
 	notJustBusy := !g.Overloaded() || g.Stale() || got.flaw == unconfirmed
-	return g.hurried || g.Late() && notJustBusy || g.NeedsStandbys() || got.flaw == lapsed || got.divided
+	return g.AllSeven || g.Late() && notJustBusy || g.NeedsStandbys() || got.flaw == lapsed || got.divided
 }
 
 // recordsDue: pages refer to results that nobody has sent, and the senders have had their time, refused, or sent a page without them.

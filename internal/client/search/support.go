@@ -113,8 +113,20 @@ func (m markers) of(r *posting.Record) []shard.Shard {
 type markingRead struct {
 	// routes spare that one a lookup.
 	routes []overlay.Route
-	// markedBy are the holders whose pages have marks or imply some. No number of other pages answers for them.
-	markedBy []peerid.ID
+	// markedBy has the claims of the holders that made any. No number of other pages answers for them.
+	markedBy map[peerid.ID]claims
+}
+
+// claims are the marks of a holder's pages, and whether those imply others.
+type claims struct {
+	marks   []wire.Mark
+	implied bool
+}
+
+// bearOnAny reports whether they may be about one of some IDs. No IDs stand for all.
+func (c claims) bearOnAny(ids []posting.ID) bool {
+	isMarked := func(id posting.ID) bool { return slices.Contains(c.marks, wire.MarkOf(id)) }
+	return c.implied || len(c.marks) > 0 && len(ids) == 0 || slices.ContainsFunc(ids, isMarked)
 }
 
 // with adds a read of the same shard, unless its page is in doubt or from relays.
@@ -123,9 +135,15 @@ func (m markingRead) with(got reading) markingRead {
 		return m
 	}
 	for _, a := range got.by.Answers() {
-		if len(a.Body.Marks) > 0 || !a.Body.Unmarked.IsZero() {
-			m.routes, m.markedBy = got.by.Routes(), append(m.markedBy, a.From)
+		c := m.markedBy[a.From]
+		c = claims{slices.Concat(c.marks, a.Body.Marks), c.implied || !a.Body.Unmarked.IsZero()}
+		if !c.bearOnAny(nil) {
+			continue
 		}
+		if m.markedBy == nil {
+			m.markedBy = map[peerid.ID]claims{}
+		}
+		m.routes, m.markedBy[a.From] = got.by.Routes(), c
 	}
 	return m
 }

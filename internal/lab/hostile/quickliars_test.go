@@ -113,16 +113,22 @@ func (w *world) hideHandovers(honest, handovers int) error {
 }
 
 func TestFourLiarsHideNoHandover(t *testing.T) {
-	for honest, handovers := range map[int]int{1: 4, 3: 5} {
+	for honest, handovers := range map[int]int{2: 4, 3: 5} {
 		t.Run(fmt.Sprint(honest, " honest"), func(t *testing.T) {
 			simulate(t, 12, func(w *world) { w.check(w.hideHandovers(honest, handovers)) })
 		})
 	}
 }
 
-// Two holders that invent hand-overs beside one that sleeps look the same, and must not make every search flagged.
-func TestKnownBugFourLiarsHideManyHandoversFromTwoHonestHolders(t *testing.T) {
-	simulate(t, 12, func(w *world) { knownbug.Always(w.T, func() error { return w.hideHandovers(2, 5) }) })
+// Holders that invent hand-overs beside others that sleep look the same, and must not slow or flag every search.
+func TestKnownBugFourLiarsHideHandoversFromFewHonestHolders(t *testing.T) {
+	for honest, handovers := range map[int]int{1: 1, 2: 5} {
+		t.Run(fmt.Sprint(honest, " honest"), func(t *testing.T) {
+			simulate(t, 12, func(w *world) {
+				knownbug.Always(w.T, func() error { return w.hideHandovers(honest, handovers) })
+			})
+		})
+	}
 }
 
 // The first four contacts that are asked pass over the word's replicas, and name accomplices. The others are slower.
