@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -9,12 +10,13 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/hot/vote"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// expectOfCrowd has a crowd search for the word. No whole answer may be wrong, and few may be flagged.
-func (w *world) expectOfCrowd(crowd []*device, want []string) {
+// misleadsCrowd has a crowd search for the word. It returns an error if a whole answer is wrong.
+func (w *world) misleadsCrowd(crowd []*device, want []string) error {
 	var all, wrong, flagged atomic.Int64
 	throng(crowd, 6*time.Second, func(by *device) {
 		found, partial := w.pages(by, word, 1)
@@ -24,9 +26,13 @@ func (w *world) expectOfCrowd(crowd []*device, want []string) {
 			wrong.Add(1)
 		}
 	})
-	if wrong.Load() > 0 || 20*flagged.Load() > all.Load() {
-		w.Errorf("of %d answers, %d are whole and wrong, and %d flagged", all.Load(), wrong.Load(), flagged.Load())
+	if wrong.Load() > 0 {
+		return fmt.Errorf("%d of %d answers are whole and wrong", wrong.Load(), all.Load())
 	}
+	if 20*flagged.Load() > all.Load() {
+		w.Errorf("%d of %d answers are flagged", flagged.Load(), all.Load())
+	}
+	return nil
 }
 
 // The liars beyond the holders serve as relays.
@@ -38,7 +44,7 @@ func TestFourHoldersAndARelayHideNoHotQuerysPosts(t *testing.T) {
 		w.start()
 		saved := w.publish(3)
 		time.Sleep(due)
-		w.expectOfCrowd(crowd, saved)
+		w.check(w.misleadsCrowd(crowd, saved))
 	})
 }
 
@@ -50,7 +56,7 @@ func TestFourHoldersAndARelayShowNoDeletedPostOnAHotPage(t *testing.T) {
 		w.plantIn(wordShard(), must(w.writersKey().Tombstone(deleted.ID)))
 		w.corrupt(liars, voteAsOne(liars, []*posting.Record{deleted}, new(atomic.Int64)))
 		w.start()
-		w.expectOfCrowd(crowd, nil)
+		w.check(w.misleadsCrowd(crowd, nil))
 	})
 }
 
@@ -75,5 +81,18 @@ func TestAHotPageIsWholeWhileThreeHoldersAreSilent(t *testing.T) {
 		if reads.Load() > 10 {
 			w.Errorf("a voter was asked for %d of 166 pages", reads.Load())
 		}
+	})
+}
+
+// Five votes are what honest holders send beside two that sleep. To check those too would slow many hot pages.
+func TestKnownBugFiveHoldersAndARelayHideAHotQuerysPosts(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		members, crowd := w.from(wordShard().Position()), w.addCrowd(crowdSize)
+		liars := members[overlay.RoutePeers-vote.Conclusive:][:vote.Most]
+		w.corrupt(liars, voteForNothing(liars, new(atomic.Int64)))
+		w.start()
+		saved := w.publish(3)
+		time.Sleep(due)
+		knownbug.Always(w.T, func() error { return w.misleadsCrowd(crowd, saved) })
 	})
 }
