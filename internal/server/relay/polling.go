@@ -28,7 +28,6 @@ type poll struct {
 	out int
 	// askedInFull are the holders that have been asked for records, and busy those that are to be asked again.
 	askedInFull, busy lease.Set
-	metBusy           bool
 }
 
 type pollAnswer struct {
@@ -51,7 +50,7 @@ func (f *feed) pollHolders(last *relayPage) hot.Page {
 		p.ask(ctx, holder, senders.Has(rank))
 	}
 
-	best, late, isLate := hot.Page{}, time.NewTicker(max(f.Endpoint.LateRTT(), time.Millisecond)), false
+	best, late, waited := hot.Page{}, time.NewTicker(max(f.Endpoint.LateRTT(), time.Millisecond)), 0
 	defer late.Stop()
 	for sending := true; p.out > 0 || len(p.busy) > 0 && ctx.Err() == nil; {
 		select {
@@ -59,13 +58,12 @@ func (f *feed) pollHolders(last *relayPage) hot.Page {
 			p.take(a)
 			sending = sending && !a.inFull
 		case <-late.C:
-			isLate, sending = true, false
+			waited, sending = waited+1, false
 			p.askBusyAgain(ctx)
 		}
 		read, good := f.readFor(f.depth-2*hot.PageSlack, nil), false
 		best, good = p.outcome(f.receiptFor(f.topic, &read, time.Now()))
-		// Every reader of a bare page asks the holders that have not voted, which those that are busy could not bear.
-		if good && (isLate && (!best.Bare || !p.metBusy) || len(best.Ballot.Votes) == vote.Most) {
+		if good && waited >= waitsFor(best) {
 			break
 		}
 		sending = sending || p.askForLacking(ctx)
@@ -73,10 +71,19 @@ func (f *feed) pollHolders(last *relayPage) hot.Page {
 	return best
 }
 
+// waitsFor returns the late round trips for which a page waits for more votes. Every reader of a bare one has to
+// ask the other holders, so those get the time to be asked again, and to send their records.
+func waitsFor(page hot.Page) int {
+	if page.Bare {
+		return 3
+	}
+	return btoi(len(page.Ballot.Votes) < vote.Most)
+}
+
 func (p *poll) take(a pollAnswer) {
 	p.out--
 	if p.add(a.from.ID, a.page, a.ballot); errors.Is(a.err, transport.ErrBusy) {
-		p.busy, p.metBusy = append(p.busy, a.from), true
+		p.busy = append(p.busy, a.from)
 	}
 }
 
