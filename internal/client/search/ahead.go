@@ -42,12 +42,13 @@ const letterSlack = 20 * time.Millisecond
 // that one is coming. No contact can make the reader wait longer than its own request would take.
 func (g *gather) expectLetters(calls []quorum.Target) {
 	for i, to := range calls {
-		if slices.Contains(g.expected, to.ID) {
+		if _, expected := g.heldBack[to.ID]; expected {
 			continue
 		}
 		within := g.letterDueIn(to.Peer, to.Role)
 		if calls[i].ByLetter = within > 0 || to.Role == wire.AsReplica; calls[i].ByLetter {
-			g.expected, calls[i].After = append(g.expected, to.ID), min(within, g.TimeToAnswer())
+			calls[i].After = min(within, g.TimeToAnswer())
+			g.heldBack[to.ID] = calls[i].After
 		}
 	}
 }

@@ -241,7 +241,7 @@ func (g *gather) isOutOfBytes(floor posting.ID) bool {
 }
 
 func (g *gather) isBare(got gathered) bool {
-	return got.divided || !got.doubtful && g.Bare(g.Answers())
+	return got.divided || !got.doubtful && g.isHasty()
 }
 
 func (g *gather) lacksDue(p rankedPage) bool { return p.floor != higher(p.Body.Floor, g.read.Low) }

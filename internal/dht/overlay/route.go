@@ -40,6 +40,8 @@ type Route struct {
 	Note []byte // what the answering peer's OnRoute replied
 	// Wall is that peer's own clock. It is left out of a Local route.
 	Wall time.Time
+	// Began is when the lookup did, by our own clock. It is left out of a Local route.
+	Began time.Time
 }
 
 // Voices returns how many contacts must say that a position's holders are spread over so wide an arc. Liars have
@@ -166,7 +168,9 @@ func (rt *router) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 		},
 	}
 	var heard []Route
+	began := time.Now()
 	w.take = func(r Route) int {
+		r.Began = began
 		confirming.hear(r.Peers)
 		heard = append(heard, r)
 		found(r)

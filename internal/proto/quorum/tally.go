@@ -149,8 +149,12 @@ func (t *Tally[T]) Answers() (answers []Answer[T]) {
 // OfHolders returns the answers of all peers that enough others call holders, even those that do not count yet.
 func (t *Tally[T]) OfHolders() []Answer[T] {
 	return slices.DeleteFunc(t.Heard(), func(a Answer[T]) bool {
-		return a.Relay || !t.roster.routed(a.From, overlay.RoutePeers) && !t.roster.vouchesFor(a.From)
+		return a.Relay || !t.isHolder(a.From)
 	})
+}
+
+func (t *Tally[T]) isHolder(id peerid.ID) bool {
+	return t.roster.routed(id, overlay.RoutePeers) || t.roster.vouchesFor(id)
 }
 
 // near reports whether a peer lies where the contacts say that the position's holders do.
@@ -192,9 +196,8 @@ func (to Target) isReplica() bool { return !to.isRelay() && !to.Standby }
 
 func (p *Respondent[T]) gave(a Answer[T]) bool { return a.From == p.ID }
 
-// Bare reports whether some answers could all be from three hostile replicas and one accomplice, or from two and the
-// standbys. They are not if four are from the five that the contacts name, or five from those and their standbys.
-// Once a read is Late, any four of the seven do.
+// Bare reports whether a write's answers could all be from three hostile replicas and one accomplice, or from two and
+// the standbys. They are not if four are from the five that the contacts name, or five from those and their standbys.
 func (t *Tally[T]) Bare(answers []Answer[T]) bool {
 	among := func(first int) int {
 		return Count(answers, func(a Answer[T]) bool { return t.roster.routed(a.From, first) })

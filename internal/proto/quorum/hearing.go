@@ -1,0 +1,24 @@
+package quorum
+
+import (
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/dht/overlay"
+)
+
+// Unheard returns the holders that have been asked and have yet to reply.
+func (t *Tally[T]) Unheard() []*Respondent[T] {
+	return slices.DeleteFunc(slices.Clone(t.asked), func(p *Respondent[T]) bool {
+		return p.isRelay() || !p.Waiting || p.Answer != nil || p.declined || !t.isHolder(p.ID)
+	})
+}
+
+// AwaitsContacts reports whether a contact that has been asked may yet answer in time. Liars are the quickest, and one
+// honest route shows the nearer members that they have passed over.
+func (c *Canvass[T]) AwaitsContacts() bool {
+	routes := c.Routes()
+	if len(routes) == 0 || !c.LookingUp() || slices.ContainsFunc(routes, func(r overlay.Route) bool { return r.Local }) {
+		return false
+	}
+	return !c.Due(routes[0].Began.Add(c.TimeToAnswer()))
+}
