@@ -45,7 +45,7 @@ func TestAStandbyDoesNotOutvoteReplicasThatAnswered(t *testing.T) {
 	})
 }
 
-func TestOneReplicasFalseMarksCostNoSecondRead(t *testing.T) {
+func TestOneReplicasFalseMarksCostOneRequestEachAndNoFlag(t *testing.T) {
 	simulate(t, 8, func(w *world) {
 		marked, proofs := make(chan struct{}, 100), make(chan struct{}, 100)
 		w.corrupt(w.replicas(wordShard())[:1], onPages(func(_ *agent, read *wire.Read, page *wire.Page) {
@@ -59,7 +59,7 @@ func TestOneReplicasFalseMarksCostNoSecondRead(t *testing.T) {
 		saved := w.publish(3)
 		time.Sleep(due)
 		w.expect(saved)
-		if len(marked) == 0 || len(proofs) > 0 {
+		if len(marked) == 0 || len(proofs) != len(marked) {
 			w.Errorf("%d pages with false marks drew %d requests for proofs", len(marked), len(proofs))
 		}
 	})
