@@ -12,9 +12,9 @@ import (
 // and tombstones. So a read that has its four pages still waits for the holders that have yet to answer, and the
 // longer the likelier it is that all pages so far are lies. See journal/decisions/hearing-holders.md.
 
-// About half of all letters come within quickLetter of the first route, and most within usualLetter. They do not cross
-// the reader's link again, so a slow reader need wait no longer than a quick one.
-const quickLetter, usualLetter = 40 * time.Millisecond, 80 * time.Millisecond
+// usualLetter is the time after the first route within which most letters come. They do not cross the reader's link
+// again, so a slow reader need wait no longer than a quick one.
+const usualLetter = 80 * time.Millisecond
 
 // isHasty reports whether a peer that still has time to answer could show a page to be false.
 func (g *gather) isHasty(got gathered) bool {
@@ -29,13 +29,13 @@ func (g *gather) isHasty(got gathered) bool {
 	return g.AwaitsContacts() || slices.ContainsFunc(g.Unheard(), hasTime)
 }
 
-// timeFor returns how long a holder is waited for. If four liars could be behind the page, that is until it is late,
-// and has had a usual round trip for our own request, since a contact can withhold its letter.
+// timeFor returns how long a holder is waited for: until it is late if four liars could be behind the page, and
+// otherwise for as long as most holders take.
 func (g *gather) timeFor(p *pagePeer, restsOnFour bool) time.Duration {
-	switch heldBack := g.heldBack[p.ID]; {
+	switch {
 	case restsOnFour:
-		return max(g.TimeToAnswer(), min(heldBack, quickLetter)+g.Link.Typical)
-	case heldBack > 0:
+		return g.TimeToAnswer()
+	case g.letterDueIn(p.Peer, p.Role) > 0:
 		return min(g.Link.Typical, usualLetter)
 	}
 	return g.Link.Typical

@@ -38,7 +38,7 @@ func (g *gather) checkVotes(page hot.Page) (v verdict) {
 			v = max(v, unchecked)
 		case p.Answer != nil:
 			g.votesRefuted = g.contradicts(&p.Answer.Body, page)
-		case p.Waiting && !g.Due(p.Since.Add(g.timeFor(p, true))):
+		case p.Waiting && !g.Due(p.Since.Add(g.TimeToAnswer())):
 			v = pending
 		}
 	}
