@@ -16,7 +16,7 @@ import (
 type verdict int
 
 const (
-	// upheld: each agrees, has no lease or is late.
+	// upheld: one agrees, and so is a fifth vote, or none can answer in time.
 	upheld verdict = iota
 	// unchecked: one is too busy to say, so the page is flagged. The crowd itself may have made it so.
 	unchecked
@@ -26,24 +26,25 @@ const (
 
 // checkVotes asks them, and returns the verdict so far.
 func (g *gather) checkVotes(page hot.Page) (v verdict) {
+	seconded := false
 	for _, holder := range slices.Concat(g.Holders(), g.holders) {
-		if g.votesRefuted {
-			break
-		}
-		if slices.Contains(page.Responders, holder.ID) {
+		if g.votesRefuted || slices.Contains(page.Responders, holder.ID) {
 			continue
 		}
 		switch p := g.AskAside(holder); {
 		case p == nil || p.Answer == nil && p.Busy:
 			v = max(v, unchecked)
 		case p.Answer != nil:
-			g.votesRefuted = g.contradicts(&p.Answer.Body, page)
+			g.votesRefuted, seconded = g.contradicts(&p.Answer.Body, page), seconded || !p.Answer.Body.Partial
 		case p.Waiting && !g.Due(p.Since.Add(g.TimeToAnswer())):
 			v = pending
 		}
 	}
-	if g.votesRefuted {
+	switch {
+	case g.votesRefuted:
 		return refuted
+	case seconded:
+		return upheld
 	}
 	return v
 }
