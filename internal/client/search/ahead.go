@@ -38,20 +38,17 @@ func (s *scan) firstTicket(ctx context.Context) (ticket *wire.Ticket) {
 // letterSlack is the time that the pages take to leave a holder and a contact.
 const letterSlack = 20 * time.Millisecond
 
-// expectLetters lets a letter answer the first call to each holder, and holds back a call for records if a contact has
-// said that one is coming. No contact can make the reader wait longer than its own request would take. References are
-// asked for at once, or a contact that kept the honest holders' letters would make those late.
+// expectLetters lets a letter answer the first call to each holder, and holds that call back if a contact has said
+// that one is coming. No contact can make the reader wait longer than its own request would take.
 func (g *gather) expectLetters(calls []quorum.Target) {
 	for i, to := range calls {
-		if slices.Contains(g.expected, to.ID) || to.Aside {
+		if _, expected := g.heldBack[to.ID]; expected || to.Aside {
 			continue
 		}
 		within := g.letterDueIn(to.Peer, to.Role)
 		if calls[i].ByLetter = within > 0 || to.Role == wire.AsReplica; calls[i].ByLetter {
-			g.expected = append(g.expected, to.ID)
-		}
-		if to.Records {
 			calls[i].After = min(within, g.TimeToAnswer())
+			g.heldBack[to.ID] = calls[i].After
 		}
 	}
 }

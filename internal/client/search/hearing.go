@@ -29,13 +29,13 @@ func (g *gather) isHasty(got gathered) bool {
 	return g.AwaitsContacts() || slices.ContainsFunc(g.Unheard(), hasTime)
 }
 
-// timeFor returns how long a holder is waited for: until it is late if four liars could be behind the page, and
-// otherwise for as long as most holders take.
+// timeFor returns how long a holder is waited for. If four liars could be behind the page, that is until our own
+// request is late, since a contact can withhold its letter. Otherwise it is as long as most holders take.
 func (g *gather) timeFor(p *pagePeer, restsOnFour bool) time.Duration {
-	switch {
+	switch heldBack := g.heldBack[p.ID]; {
 	case restsOnFour:
-		return g.TimeToAnswer()
-	case g.letterDueIn(p.Peer, p.Role) > 0:
+		return heldBack + g.TimeToAnswer()
+	case heldBack > 0:
 		return min(g.Link.Typical, usualLetter)
 	}
 	return g.Link.Typical
