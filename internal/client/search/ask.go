@@ -136,6 +136,11 @@ func (s *scan) drive(ctx context.Context, g *gather, first bool) gathered {
 		}
 		event, inTime = driver.Do(actions)
 	}
+	// Whoever has not answered by now is late, unless the read has only just begun.
+	hadTime := time.Since(g.FollowedAt()) >= g.Link.Typical
+	if got := g.merge(); got.flaw == bare && hadTime {
+		return got
+	}
 	if g.takeUncounted(); g.advised {
 		g.takeUnproven()
 	}
