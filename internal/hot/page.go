@@ -121,7 +121,8 @@ func (r Receipt) Signed(p Page, reply *wire.Page, holders lease.Set) (Page, bool
 	p.Responders, p.Bare = outcome.Voters[:min(len(outcome.Voters), ring.Replicas)], len(outcome.Voters) < vote.Conclusive
 
 	results := slices.DeleteFunc(outcome.Results, func(ref wire.Ref) bool { return ref.Order() > r.Read.High.Order() })
-	sent := RecordsFor(reply.Ballot, results, p.Matches)
+	isUnnamed := func(r *posting.Record) bool { return !vote.Names(reply.Ballot, r) }
+	sent := RecordsFor(results, slices.DeleteFunc(slices.Clone(p.Matches), isUnnamed))
 	for len(sent) > 0 && !r.mayEndAt(results[len(sent)-1], results[len(sent):], &outcome) {
 		sent = sent[:len(sent)-1]
 	}
@@ -153,11 +154,8 @@ func (r Receipt) mayEndAt(last wire.Ref, unsent wire.Refs, outcome *vote.Outcome
 	})
 }
 
-// RecordsFor returns the records of some of a ballot's candidates, up to the first that is lacking.
-func RecordsFor(b wire.Ballot, refs wire.Refs, records []*posting.Record) (found []*posting.Record) {
-	records = slices.DeleteFunc(slices.Clone(records), func(r *posting.Record) bool {
-		return r.Kind == posting.Profile && !vote.Names(b, r)
-	})
+// RecordsFor returns the records of some references, up to the first that is lacking.
+func RecordsFor(refs wire.Refs, records []*posting.Record) (found []*posting.Record) {
 	have := RefsTo(records)
 	for _, ref := range refs {
 		i := slices.Index(have, ref)

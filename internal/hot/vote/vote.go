@@ -3,7 +3,9 @@
 package vote
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/base/codec"
@@ -25,20 +27,30 @@ type Query struct {
 }
 
 // message returns the bytes that are signed. They do not depend on the other candidates.
-func (q Query) message(v wire.Vote, b wire.Ballot) []byte {
-	listed, rests := Listed(v, b.Candidates), Listed(v, b.Rests)
+func (q Query) message(v wire.Vote, candidates wire.Refs) []byte {
+	listed := Listed(v, candidates)
 	v.Lists, v.Signature = nil, nil
-	encoded, _ := codec.Marshal([]any{q.Home, q.Filter, v, listed, rests}) // these types always encode
+	encoded, _ := codec.Marshal([]any{q.Home, q.Filter, v, listed}) // these types always encode
 	return slices.Concat([]byte("page "), q.Network[:], encoded)
 }
 
-// Cast completes a vote for some results, and returns a ballot of it alone.
-func (q Query) Cast(key ed25519.PrivateKey, v wire.Vote, results []*posting.Record) (b wire.Ballot) {
-	b = unvoted(results)
+// Cast completes a vote for some results, and returns a ballot of it alone. That has no rests, which would make
+// it half as large again: whoever joins it has the records.
+func (q Query) Cast(key ed25519.PrivateKey, v wire.Vote, results []*posting.Record) wire.Ballot {
+	b := unvoted(results)
 	v.By, v.Lists = peerid.ID(key[ed25519.SeedSize:]), bitsFor(b.Candidates, b.Candidates)
-	v.Signature = ed25519.Sign(key, q.message(v, b))
-	b.Votes = []wire.Vote{v}
-	return b
+	v.RestsSum = sumOf(b.Rests)
+	v.Signature = ed25519.Sign(key, q.message(v, b.Candidates))
+	return wire.Ballot{Candidates: b.Candidates, Votes: []wire.Vote{v}}
+}
+
+func sumOf(rests []uint64) []byte {
+	if len(rests) == 0 {
+		return nil
+	}
+	encoded, _ := codec.Marshal(rests) // they always encode
+	sum := sha256.Sum256(encoded)
+	return sum[:16]
 }
 
 func unvoted(candidates []*posting.Record) (b wire.Ballot) {
@@ -62,16 +74,20 @@ func (q Query) IsGenuine(b wire.Ballot) bool {
 	if len(b.Votes) > Most || len(b.Candidates) > Most*longestList {
 		return false
 	}
-	if HasTwins(b) || hasRepeats(votersOf(b.Votes)) {
+	if !IsCoherent(b) || hasRepeats(votersOf(b.Votes)) {
 		return false
 	}
 	return !slices.ContainsFunc(b.Votes, func(v wire.Vote) bool {
-		return !network.Verify(v.By[:], q.message(v, b), v.Signature)
+		return !network.Verify(v.By[:], q.message(v, b.Candidates), v.Signature)
 	})
 }
 
-// HasTwins reports whether a reference stands twice, so that its votes could be divided.
-func HasTwins(b wire.Ballot) bool { return hasRepeats(b.Candidates) }
+// IsCoherent reports whether a ballot's rests, if it has any, are those that were voted for, and no reference stands
+// twice, which could divide its votes.
+func IsCoherent(b wire.Ballot) bool {
+	differs := func(v wire.Vote) bool { return !bytes.Equal(v.RestsSum, sumOf(Listed(v, b.Rests))) }
+	return !hasRepeats(b.Candidates) && (len(b.Rests) == 0 || !slices.ContainsFunc(b.Votes, differs))
+}
 
 // Join puts ballots together. The candidates must be all of theirs, in an order that each of them keeps.
 func Join(ballots []wire.Ballot, candidates []*posting.Record) wire.Ballot {

@@ -19,6 +19,8 @@ type Vote struct {
 	By peerid.ID
 	// Lists has a bit for each of the candidates, the lowest first.
 	Lists []byte
+	// RestsSum is a hash of the rests of its candidates, if they are profiles.
+	RestsSum []byte
 	// The list has every result from Floor up, or if it is Cut, those that rank before its last.
 	Floor posting.ID
 	Cut   bool

@@ -38,7 +38,7 @@ func (e *election) add(from peerid.ID, page hot.Page, ballot wire.Ballot) {
 
 // recordsOf returns those of a ballot, and false if any is lacking.
 func (e *election) recordsOf(ballot wire.Ballot) ([]*posting.Record, bool) {
-	records := hot.RecordsFor(ballot, ballot.Candidates, e.known)
+	records := hot.RecordsFor(ballot.Candidates, e.known)
 	return records, len(records) == len(ballot.Candidates)
 }
 
@@ -90,7 +90,7 @@ func (e *election) pageOf(chosen uint, receipt hot.Receipt) (hot.Page, bool) {
 	}
 	all.Matches = hot.InOrder(receipt.Matcher, all.Matches)
 	joined := vote.Join(ballots, all.Matches)
-	if vote.HasTwins(joined) {
+	if !vote.IsCoherent(joined) {
 		return all, false
 	}
 	return receipt.Signed(all, &wire.Page{Ballot: joined}, e.holders)
