@@ -3,6 +3,7 @@ import { hasLink, linkSpellings } from "./links.mjs";
 import { clauseOf, isExcludedIn, isRequiredIn } from "./patterns.mjs";
 import { maybe, no, parseQuery, yes } from "./query.mjs";
 import { readingsOf } from "./readings.mjs";
+import { withChillus } from "./spellings.mjs";
 import { fold, read } from "./words.mjs";
 
 /** @typedef {{author: string, time: string, text: string, labels: string[]}} Content */
@@ -18,7 +19,8 @@ function hasWords(typed) {
   const clause = clauseOf(typed);
   if (!clause) return () => maybe;
   const isExcluded = isExcludedIn(clause);
-  const spellings = [clause, ...linkSpellings(typed).flatMap((link) => clauseOf(link) ?? [])].map(isRequiredIn);
+  const others = withChillus(typed) === typed ? linkSpellings(typed) : [withChillus(typed)];
+  const spellings = [clause, ...others.flatMap((other) => clauseOf(other) ?? [])].map(isRequiredIn);
   return ({ readings, isNegated }) => verdict(isNegated ? isExcluded(readings) : spellings.some((is) => is(readings)));
 }
 

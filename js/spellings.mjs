@@ -15,14 +15,14 @@ const [toUrduKeys, toArabicKeys] = [urduKeys, urduKeys.map(([from, to]) => [to, 
 
 const chillus = ["ൺണ്", "ൻന്", "ർര്", "ൽല്", "ൾള്", "ൿക്", "ৎত্"].map((forms) => [forms[0], forms.slice(1)]);
 const withoutChillus = replacing(chillus);
-const withChillus = replacing(chillus.map(([chillu, parts]) => [`${parts}\u200d`, chillu]));
+export const withChillus = replacing(chillus.map(([chillu, parts]) => [`${parts}\u200d`, chillu]));
 
 const tiePlaces = new RegExp(`(?<=${arabic})(?:\\u200c(?=${arabic})|[\\ufdf0-\\ufdfc])`, "g");
 
 /** Folds a piece of a query, and keeps what its spellings need. @type {(typed: string) => string} */
 export const foldQuery = (typed) =>
   fold(
-    withChillus(typed)
+    typed
       .replace(tiePlaces, (char) => (char === "\u200c" || standsForWords(char) ? tie + char : char))
       .replace(/[\ufdfa\ufdfb]/g, (ligature) => fold(ligature).replaceAll(" ", "-")),
   );

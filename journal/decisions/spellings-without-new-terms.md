@@ -15,6 +15,9 @@ Urdu's heh, Malayalam's chillus, the two wave dashes, punycode and escaped links
 - **A link's forms are alternatives of the search,** up to four. Spellings within a pattern could not do it: a query is folded before it is cut up, and punycode needs the accents that folding drops. An escaped path has a term for each byte, so a query takes only eight of them.
 - **`has:link` reads the text.** A label added at signing would miss stored posts and apps' posts, and would change the id of a repeated import. Digests and sieves hold only labels, so they are not asked for this trait, and such a search reads each post of its term until its page is full.
 
+**Two faults of the first version.** It rewrote a query's joiner to the chillu, so an exclusion no longer went by what was typed, and a word with both forms missed its own post. That form is now an alternative, like a link's.
+And the forms of links counted towards the 16 alternatives, so nine hosts like `köln.de` were refused. Such a search now goes by the typed forms, as before.
+
 **A wrong first try.** Folding `〜` to `~` changes no term, but the pinned digest of all characters covers the folded text too, and failed. The two are now equal only where gaps are compared, and the pin stands.
 
 ## Mentions and threads

@@ -47,6 +47,8 @@ func (a choice) or(b choice) choice {
 // The authors that a run names outside its groups are one list, since no post has two.
 type grouper struct {
 	pieces []piece
+	// asTyped leaves out the spellings that take alternatives of their own.
+	asTyped bool
 	// tooMany says that some part had more than MaxAlternatives, and so has lost some.
 	tooMany bool
 	// blankSide says that an OR has a side that says nothing.
@@ -160,14 +162,14 @@ func (g *grouper) one(negated bool) choice {
 	return g.clause(p.typed, negated)
 }
 
-// clause has a post match a link in any of its spellings.
+// clause has a post match by any spelling that replicas could not find from the typed one.
 func (g *grouper) clause(typed string, negated bool) choice {
 	only := func(body string) choice {
 		return choice{{clauses: []string{clause{body: body, negated: negated}.String()}}}
 	}
 	c := only(typed)
-	if !negated {
-		for _, spelling := range linkSpellings(typed) {
+	if !negated && !g.asTyped {
+		for _, spelling := range unfoldedSpellings(typed) {
 			c = g.join(c, only(spelling), true)
 		}
 	}

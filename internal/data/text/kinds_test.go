@@ -111,7 +111,6 @@ var kindCases = []struct {
 	{"سورة", []string{"سورۃ", "السوره"}, nil},
 	{"#شهر", []string{"#شہر"}, nil},
 	{"അവൾ", []string{"അവള്\u200d", "അവൾ"}, []string{"അവള"}},
-	{"അവള്\u200d", []string{"അവൾ", "അവള്\u200d"}, nil},
 	{"হঠাৎ", []string{"হঠাত্\u200d"}, nil},
 
 	// Signs that stand for words

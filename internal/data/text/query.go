@@ -53,7 +53,7 @@ func parseQuery(s string, from *[32]byte) (*Query, error) {
 		return nil, err
 	}
 	// Folding comes first so that curly quotes and full-width signs work as syntax.
-	for rest := string(fold(nil, hyphenateLigatures(markTies(withChillus.Replace(s))))); rest != ""; {
+	for rest := string(fold(nil, hyphenateLigatures(markTies(s)))); rest != ""; {
 		var c clause
 		c, rest = cutClause(rest)
 		if err := q.add(c); err != nil {

@@ -47,6 +47,10 @@ func ParseSearch(s string) (Search, error) {
 	}
 	g := &grouper{pieces: pieces}
 	choices := g.all(false)
+	if g.tooMany { // the limit is on the alternatives that were typed
+		g = &grouper{pieces: pieces, asTyped: true}
+		choices = g.all(false)
+	}
 	switch {
 	case g.tooMany:
 		return nil, fmt.Errorf("the query has too many ways to match: its ORs may come to at most %d", MaxAlternatives)

@@ -160,6 +160,14 @@ var contractionsByLetters = func() map[string]string {
 	return spelled
 }()
 
+// unfoldedSpellings returns those that follow from what folding drops, so that no replica could find them.
+func unfoldedSpellings(typed string) []string {
+	if joined := withChillus.Replace(typed); joined != typed {
+		return []string{joined}
+	}
+	return linkSpellings(typed)
+}
+
 // arabicSpellings adds the article. The other prefixes are too many to ask for, and are indexed instead.
 func arabicSpellings(word string) []string {
 	spellings := finalLetters(word)
