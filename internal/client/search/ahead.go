@@ -42,7 +42,7 @@ const letterSlack = 20 * time.Millisecond
 // that one is coming. No contact can make the reader wait longer than its own request would take.
 func (g *gather) expectLetters(calls []quorum.Target) {
 	for i, to := range calls {
-		if _, expected := g.heldBack[to.ID]; expected {
+		if _, expected := g.heldBack[to.ID]; expected || to.Aside {
 			continue
 		}
 		within := g.letterDueIn(to.Peer, to.Role)

@@ -12,14 +12,14 @@ import (
 // and tombstones. So a read that has its four pages still waits for the holders that have yet to answer, and the
 // longer the likelier it is that all pages so far are lies. See journal/decisions/hearing-holders.md.
 
-// usualLetter is the time after a route within which most letters come. They do not cross the reader's link again,
-// so a slow reader need wait no longer than a quick one.
+// usualLetter is the time after the first route within which most letters come. They do not cross the reader's link
+// again, so a slow reader need wait no longer than a quick one.
 const usualLetter = 80 * time.Millisecond
 
 // isHasty reports whether a peer that still has time to answer could show a page to be false.
 func (g *gather) isHasty(got gathered) bool {
 	if len(g.markedBy) > 0 { // the read before has heard the others, and these have only just answered it
-		owesProof := func(p *pagePeer) bool { return slices.Contains(g.markedBy, p.ID) }
+		owesProof := func(p *pagePeer) bool { return g.markedBy[p.ID].bearOnAny(g.read.Doubted) }
 		return slices.ContainsFunc(g.Unheard(), owesProof)
 	}
 	sure := quorum.Count(g.Answers(), func(a pageAnswer) bool { return !a.Body.Partial })
