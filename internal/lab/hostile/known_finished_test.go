@@ -1,0 +1,46 @@
+package hostile
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// deleteAHalfPublishedPost deletes a post that has reached its word and not its author's shard, and whose device is
+// away. One replica of the gate, or of that shard, may say that the tombstone is finished.
+func deleteAHalfPublishedPost(w *world, at shard.Content, lies bool) error {
+	callFinished := on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
+		reply, err := c.honest()
+		reply.Body.Finished = reply.Body.Finished || lies
+		return reply, err
+	})
+	w.corrupt(w.replicas(shard.Author(w.writer.author(), at))[:1], []trick{callFinished})
+	post := must(w.writersKey().Post(time.Now(), word))
+	w.plantOnHolders(shard.Entry{Shard: wordShard(), Record: post})
+	w.plantOnHolders(w.recallOf(post.ID))
+	w.start()
+	state := must(w.writer.Delete(w.ctx, post.ID.String(), ""))
+	time.Sleep(6 * due)
+	if found, partial := w.search(w.reader, word); state == api.Saved && !partial && len(found) > 0 {
+		return errors.New("the delete is saved, and a whole answer has its post")
+	}
+	return nil
+}
+
+func TestKnownBugOneReplicaCallsADeleteFinished(t *testing.T) {
+	for name, at := range map[string]shard.Content{"gate": shard.Claims, "author's shard": shard.Posts} {
+		t.Run(name+", honest", func(t *testing.T) {
+			simulate(t, 16, func(w *world) { w.check(deleteAHalfPublishedPost(w, at, false)) })
+		})
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 16, func(w *world) {
+				knownbug.Always(w, func() error { return deleteAHalfPublishedPost(w, at, true) })
+			})
+		})
+	}
+}
