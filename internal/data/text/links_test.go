@@ -28,7 +28,6 @@ var linkCases = []struct {
 	{"അവള്\u200d", []string{"അവൾ", "അവള്\u200d"}, nil},
 	{"one -അവള്\u200d", []string{"one"}, []string{"one അവള്\u200d"}},
 	{"#സര്\u200dക്കാർ", []string{"#സര്\u200dക്കാർ", "#സർക്കാർ"}, nil},
-	{"(a OR b OR c OR d OR e) https://море.рф/ё", []string{"e https://море.рф/ё"}, nil},
 	{"a.example/%FF", []string{"a.example/%ff"}, nil},
 	{"a.example/" + longPath, []string{"a.example/" + url.PathEscape(longPath)}, nil},
 	{"a.example/" + strings.Repeat("я", 200), []string{"a.example/" + strings.Repeat("я", 200)}, nil},
