@@ -138,7 +138,7 @@ func wordSpellings(word string) []string {
 	return []string{withoutChillus.Replace(word)}
 }
 
-// An Urdu keyboard has its own code points for heh and teh marbuta.
+// An Urdu keyboard has its own code points for heh and ta marbuta.
 var (
 	toUrduKeys   = strings.NewReplacer("ه", "ہ", "ة", "ۃ")
 	toArabicKeys = strings.NewReplacer("ہ", "ه", "ۃ", "ة")

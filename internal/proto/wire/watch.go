@@ -39,8 +39,9 @@ const (
 	ChangesKept = 6 * time.Minute
 	// LateAfter is how long after its date a post must be stored to count as late. Any other is due within 10 s more.
 	LateAfter = 2 * time.Second
-	// MaxChangedIDs and MaxChangedTombstones keep a list of changes within one message.
-	MaxChangedIDs        = 640
+	// MaxChangedIDs keeps a list of changes within one message.
+	MaxChangedIDs = 640
+	// MaxChangedTombstones does so too.
 	MaxChangedTombstones = 160
 	// MaxWatchedFilterBytes bounds the filter of a Watch.
 	MaxWatchedFilterBytes = 2048
