@@ -33,7 +33,7 @@ The burst is twelve peers in virtual time with real posts. The loss of half is t
 - **Late timers** are the obvious sign of a short processor, and too faint. While packets waited 600 ms, a process's timers were 4 ms late on the mean, against 1 ms in health. Other systems coalesce timers by more than that.
 - **A short base** follows the queue up, and the brake lets go. The base now lasts one to two minutes. A base that doubles in 4 minutes would hold a writer back for a quarter of an hour after a change of link.
 - **The integral controller is unfair.** Four writers kept the level at its target, and the other eight stayed as slow as they had once become: 110 posts pending each, beside none. A mean forgets, so all who see one level get one pace.
-- **A mean over 8 s** still swung. At three times the capacity in upload, the first 20 s saved 139 posts, and 214 with a mean over 16 s and a lower bound on the level. But the processes then took 45 s longer to lose their flags. The mean is now over 12 s, and delay has a higher bound than marks.
+- **A mean over 8 s** still swung. At three times the capacity in upload, the first 20 s saved 139 posts, and 214 with a mean over 16 s and a lower bound on the level. But the processes then took 45 s longer to lose their flags. So delay has a higher bound than marks. With 12 s and a bound of 4, which 1a0fc355 has, the busiest of twelve slow processors swung to the least pace, and up to 4 of 420 posts outlasted a burst by a minute on half of the seeds. With 16 s and 3, none did on four seeds.
 
 ## What each part gains
 
@@ -48,8 +48,34 @@ The burst is twelve peers in virtual time with real posts. The loss of half is t
 The first row's socket had no bound, which makes the old collapse longer than a real one. The test's socket holds 256 packets.
 The retry budget was not measured alone. With it and the delay, holders' repeats in the packed run fell from 6,800 a minute to 2,100, and summonses left the eight largest methods.
 
+## The whole change
+
+At 1a0fc355, against the commit before it unless a row says otherwise.
+
+| Run | Before | After |
+|---|--:|--:|
+| The burst on twelve processes: posts saved a second after it; pending two minutes later (before: an earlier commit) | 20; 397 | 25; 0 |
+| The loss of half among 38 processes: saved, of new posts; flagged (before: an earlier commit) | 4%; 92% | 158%; 0 |
+| The storm on 300 peers in virtual time, three seeds of 1,350 searches: p99, ms | 366, 295, 334 | 384, 292, 308 |
+| The same: the p95 to save, s | 1.6, 0.9, 1.2 | 1.6, 0.9, 1.2 |
+
+### Two hundred processes
+
+`run faults --peers 200 --load 20 --for 2m`, with 100 posts a peer and 90 s to settle, in turn on one machine of 32 cores.
+
+| Seed | Before: verdict; flagged; p95 to save | After |
+|---|---|---|
+| 7401 | Kept; 1.2%; 1.8 s | **Starved,** and 260 posts unsaved; 19%; 140 s |
+| 7402 | Kept; 0.1%; 3.3 s | Kept; 0.2%; 1.8 s |
+| 7403 | Kept; 6.7%; 31 s | Kept; 6.3%; 31 s |
+
+In the starved run the cores waited 2,977 s for their host, against 82 to 510 s in the other five. That is the likely cause, but the run was not repeated.
+Two minutes draw about five faults, and the old code did not collapse under those. So these runs show no gain, and the ten minutes remain to be run.
+
 ## What failed
 
+- **Delay at every peer.** A phone's own packets on 128 kbit/s, or a move from 5 to 50 ms, read as congestion: 8 of 10 posts were pending after a minute, and a purge took 149 s and not 23.
+  Leaving out links that measure as thin did not help, since clients do not measure theirs. Delay now counts only at members, and not on a thin link.
 - **A heavier reserve.** A backlog of own posts empties the pool, so a peer marks its answers from 55% of its budget and not 100%. A reserve of weight 60 moved that to 83%, and the burst drained at 28 a second.
   But the busiest members' own posts starved: in the storm at ten times the rates, the p99 to save went from 2.9 to 9 s. We first blamed the delay and the retry budget, and switching each off changed nothing.
 - **A second bucket for that,** which marks from 75%, gave 29 a second and a p99 of 4.8 s. A peer that serves only pages is refused from 75% beside a backlog, so it could refuse without ever marking. Not kept.
@@ -58,8 +84,9 @@ The retry budget was not measured alone. With it and the delay, holders' repeats
 
 ## Costs
 
-- The peer grew by about 250 lines. The tests for a short share of the upload stay, since each guards its own share.
-- A link that suddenly becomes slower holds a heavy writer back for up to two minutes.
+- The peer grew by about 300 lines. The tests for a short share of the upload stay, since each guards its own share.
+- A member's link that suddenly becomes slower holds its heavy writing back for up to two minutes.
+- Clients have no sign of short processors. Members could mark their answers for delay, but marks also make searches thrifty, and that was not measured.
 - The onset of an overload is still a flood and a lull. Short of disk, the first 15 s save about 60% of the capacity. Short of processor time, some 30 answers are flagged among twelve peers.
 - Searches have no brake but the turnstile, which needs a hundred under way at one peer. Twelve slow processors that answer 95 a second answered 10 when asked for 300, and all within 10 s of the end.
   Shedding by delay would refuse searches on a link that is only slow, so it was not built.

@@ -12,7 +12,7 @@ const (
 	markedTarget = 0.2
 	// All answers are marked before any is refused, so marks do not show a deep overload as a long queue does.
 	// Both levels are bounded, or a moment's flood would stop writers for long after it has drained.
-	mostByMarks, mostByDelay = 2.5, 4
+	mostByMarks, mostByDelay = 2.5, 3
 	// Readers act on the share itself, so theirs is steadied over many answers. The pace does its own averaging.
 	steadyAnswers, latestAnswers = 128, 32
 	// While no answers come, what the last ones showed is kept for a moment and then fades.
@@ -38,6 +38,12 @@ func (c *Control) Answered(now time.Duration, marked bool) {
 func (c *Control) RoundTrip(now, median time.Duration) {
 	c.pace.advance(now, c.level(now))
 	c.delay.note(now, median)
+}
+
+// ForgetRoundTrips drops what round trips have shown, once they are known to have another cause.
+func (c *Control) ForgetRoundTrips(now time.Duration) {
+	c.pace.advance(now, c.level(now))
+	c.delay = delay{}
 }
 
 // Marked returns the share of recent answers that were marked.

@@ -23,7 +23,7 @@ const (
 	// is above a usual member's rate and a usual post fits the burst, so feigned congestion slows only heavy writers.
 	mostRate, leastRate, halvingsPerLevel, burst = 1024, 0.3, 6, 32
 	// The pace follows the level's mean over memory. One that followed the level itself would swing between its ends.
-	memory = 12 * time.Second
+	memory = 16 * time.Second
 )
 
 // slowestLevel is that at which the pace is leastRate.

@@ -93,9 +93,8 @@ func (e *Endpoint) measure(peer *session, began, now time.Duration) {
 	peer.rtt.add(now - began)
 	rtt, changed := e.watch.note(peer.id, began, now, e.typical.median)
 	if !changed {
-		if e.typical.add(now - began); e.typical.samples == settledSamples {
-			e.congestion.RoundTrip(now, e.typical.median)
-		}
+		e.typical.add(now - began)
+		e.noteDelay(now)
 		return
 	}
 	e.typical.restart(rtt)

@@ -10,6 +10,8 @@ import (
 const (
 	// strainedAbove is more marked answers than hostile peers can feign.
 	strainedAbove = 0.12
+	// A member is asked about leases far more often than once in polledWithin, and a client never is.
+	polledWithin = time.Minute
 	// shortFor is how long a peer that marked its answer is taken to be overloaded.
 	shortFor = 20 * time.Second
 )
@@ -32,6 +34,18 @@ func (e *Endpoint) Strain() float64 {
 // Strained reports whether many peers are overloaded, so that requests should spend time to save bytes.
 // It warns before they have to turn requests away, which costs bytes too.
 func (e *Endpoint) Strained() bool { return e.Strain() > strainedAbove }
+
+// noteDelay follows a change of the median round trip. That shows congestion only on a member's steady link.
+// A client's link changes often. On a thin link our own packets make the queue, which the scheduler's window
+// bounds already. The caller holds e.mu.
+func (e *Endpoint) noteDelay(now time.Duration) {
+	switch isMember := e.polledAt != 0 && now-e.polledAt < polledWithin; {
+	case !isMember || e.outflow.LinkIsThin():
+		e.congestion.ForgetRoundTrips(now)
+	case e.typical.samples == settledSamples:
+		e.congestion.RoundTrip(now, e.typical.median)
+	}
+}
 
 // marksAnswers reports whether this peer is short of upload or disk. The caller holds e.mu.
 func (e *Endpoint) marksAnswers(now time.Duration) bool {

@@ -134,6 +134,7 @@ type Endpoint struct {
 	receivedAt     time.Duration // when any datagram last came
 	newestAnswered time.Duration // when that call began
 	strangerAt     time.Duration // when a request last came from an address that we had not sent to
+	polledAt       time.Duration // when a request about leases last came
 	versions       versions
 	forwardings    map[peerid.Peer]Forwarding
 	typical        typicalRTT

@@ -217,6 +217,9 @@ func (e *Endpoint) receiveRequestPiece(x *exchange, f *frame, now time.Duration)
 	}
 	x.state = handling
 	e.stats.Served++
+	if x.handler.leases {
+		e.polledAt = now
+	}
 	if j := (job{x, peerid.Peer{ID: x.key.sender, Addr: x.addr}, request}); x.handler.quick {
 		e.quick = j
 	} else {

@@ -72,6 +72,9 @@ func (s *Scheduler[T]) DoubtsLink() bool {
 // Budget returns the bytes a second that the shares divide.
 func (s *Scheduler[T]) Budget() float64 { return s.credit.bytesPerSecond }
 
+// LinkIsThin reports whether samples have shown that the link carries less than the budget that was set.
+func (s *Scheduler[T]) LinkIsThin() bool { return s.Budget() < s.ceiling.bytesPerSecond }
+
 // BeginRound forgets the doubts so far, which a round of samples is about to answer.
 func (s *Scheduler[T]) BeginRound(now time.Duration) {
 	s.gauge = gauge{roundAt: now, level: s.gauge.level}

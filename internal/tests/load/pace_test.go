@@ -9,6 +9,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/net/upload"
@@ -81,6 +82,18 @@ func TestABacklogDoesNotMakeABusyPeerCallItselfStrained(t *testing.T) {
 		}
 		if backlogged == 0 {
 			t.Error("its writes never had to wait")
+		}
+	})
+}
+
+func TestAClientWhoseLinkBecomesSlowerKeepsItsPace(t *testing.T) {
+	InWorld(t, 7, 1000, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		phone.Host.SetLink(simnet.Link{Delay: 5 * time.Millisecond})
+		w.SaveAll(phone, 20, "one two three")
+		phone.Host.SetLink(simnet.Link{Delay: 50 * time.Millisecond})
+		if took := w.SaveAll(phone, 100, "four five six seven eight"); took > 30*time.Second {
+			t.Errorf("the posts took %v of virtual time", took)
 		}
 	})
 }
