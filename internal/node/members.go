@@ -134,7 +134,7 @@ func (n *Node) lossProblems(ctx context.Context) []api.Problem {
 	return []api.Problem{problem}
 }
 
-const acceptAdvice = "run 'murmur accept-loss' on most of the storing peers."
+const acceptAdvice = "run 'murmur accept-loss' on each storing peer that reports this."
 
 const nothingToRetire = "Posts may have been lost with retired peers or restored folders. " +
 	"To go on without them, " + acceptAdvice

@@ -74,7 +74,8 @@ Answers that reach back to such a loss are partial until enough of those members
 Once it is accepted they still name its date, but are no longer partial, and nothing
 waits for those members. If they return after all, their posts are found again.
 
-Run it on most of the storing peers, and after 'murmur retire' if 'murmur status' asks for that.`,
+Run it on each storing peer whose 'murmur status' reports posts_lost or replicas_lost, and
+after 'murmur retire' if it asks for that. A range needs three of its five replicas told.`,
 		Args: cobra.NoArgs,
 	}
 	return withPeer(cmd, func(ctx context.Context, s *session, _ []string) error {

@@ -102,13 +102,15 @@ func nameGap(account *api.ShardAnswer, gap wire.Gap) {
 	}
 }
 
-// passLosses takes the losses off the accounts of a finding whose page is full above them. A part of a search may be
-// short, and so reach into a loss, though the other parts fill the page.
+// passLosses takes the losses off the accounts of a finding whose page is full above them. It then ends there.
+// A part of a search may be short, and so reach into a loss, though the other parts fill the page.
 func (f *finding) passLosses(want int) {
 	for i := range f.shards {
 		s := &f.shards[i]
 		isLoss := s.Gap == api.GapLost || s.Gap == api.GapAccepted
-		if isLoss && want > 0 && len(f.results) >= want && f.results[want-1].ID.Time().After(s.GapUntil) {
+		clear := above(wire.Gap{Until: s.GapUntil.Unix()})
+		if newer := from(f.results, clear); isLoss && f.sure() && len(newer) >= max(want, 1) {
+			f.results, f.floor = newer, higher(f.floor, clear)
 			nameGap(s, wire.Gap{})
 		}
 	}

@@ -38,7 +38,7 @@ type Loss struct {
 	// are left. If there are none, no return can show that.
 	Missing []uint32 `cbor:"3,keyasint,omitempty"`
 	Spare   uint8    `cbor:"4,keyasint,omitzero"`
-	// Since is the Unix time after which a disk must not have gone back, for its member to count.
+	// Since is the Unix time from which it accounts for missing members. A disk must not have gone back after it.
 	Since int64 `cbor:"5,keyasint,omitzero"`
 }
 
@@ -63,16 +63,31 @@ func (l *Loss) awaitsTheSame(other *Loss) bool {
 	return l.Spare == other.Spare && slices.Equal(l.Missing, other.Missing)
 }
 
+// covers reports whether it accounts for all that another mark does. Holders date one loss a little differently.
+func (l *Loss) covers(other *Loss) bool {
+	return !other.Stands() || l.Since <= other.Since+int64(Overhang/time.Second)
+}
+
 // plus returns one mark for an earlier loss and a later one. It is found only when both would be.
 func (l Loss) plus(later Loss) Loss {
 	if !l.Stands() {
 		return later
 	}
-	both := Loss{Until: max(l.Until, later.Until), Since: earlier(l.Since, later.Since)}
+	if l.Until, l.Since = max(l.Until, later.Until), min(l.Since, later.Since); !later.Stands() {
+		return l
+	}
+	both := Loss{Until: l.Until, Since: l.Since, State: min(l.State, later.State)}
 	if len(l.Missing) == 0 || len(later.Missing) == 0 {
 		return both
 	}
 	return both.awaiting(slices.Concat(l.Missing, later.Missing), int(min(l.Spare, later.Spare)))
+}
+
+// outranking is plus for a later mark that others hold. They take the sum for later still.
+func (l Loss) outranking(later Loss) Loss {
+	l = l.plus(later)
+	l.Until++
+	return l
 }
 
 // awaiting returns the loss with those whose return would end it, if any would.
@@ -137,18 +152,23 @@ func (roll *Roll) attests(tag uint32) bool {
 	return namers >= ring.Quorum || roll.lists(tag)
 }
 
-// Find takes off a loss those who have answered a roll call since, on disks that are not known to have gone back.
-// present has the caller first.
+// Find takes off a loss those who have answered a roll call since. present has the caller first.
+// One whose disk has gone back stays unheard for good, and one that brings an earlier loss adds that.
 func (l Loss) Find(present []Present) Loss {
-	isBack := func(tag uint32) bool {
-		i := slices.IndexFunc(present, func(p Present) bool { return Tag(p.From) == tag })
-		return i >= 0 && !present[i].restoredSince(present, l.Since, true)
-	}
-	if !slices.ContainsFunc(l.Missing, isBack) {
-		return l
-	}
-	if l.Missing = slices.DeleteFunc(slices.Clone(l.Missing), isBack); len(l.Missing) <= int(l.Spare) {
-		return Loss{Until: l.Until, State: Found}
+	before := l
+	for i := range present {
+		p := &present[i]
+		if at := slices.Index(l.Missing, Tag(p.From)); at >= 0 {
+			missing := slices.Delete(slices.Clone(l.Missing), at, at+1)
+			spare := int(l.Spare) - btoi(p.restoredSince(present, l.Since, true))
+			if l = (Loss{Until: l.Until, State: l.State, Since: l.Since}).awaiting(missing, spare); len(missing) <= spare {
+				l.State = Found
+			}
+		}
+		if brought := p.Loss; before.Misses(p.From) && !l.covers(&brought) {
+			brought.Until = l.Until
+			l = brought.outranking(l)
+		}
 	}
 	return l
 }
@@ -175,27 +195,26 @@ func (s *State) agreedLoss(reports []Report, stuck time.Duration) Loss {
 		return s.Loss.taking(marks[needed-1], marks, needed)
 	}
 	if !s.Rooted && stuck >= Term && earliest != nil && earliest.compare(&s.Loss) > 0 {
-		return Loss{Until: earliest.Until, State: earliest.State}
+		return s.Loss.taking(earliest, []*Loss{earliest}, 1)
 	}
 	return s.Loss
 }
 
-// taking returns the date and state of a later mark, with a list of the missing that needed of some marks agree on.
+// taking returns a later mark, with as much of it as needed of some marks agree on. It keeps what that does not cover.
 func (l Loss) taking(later *Loss, marks []*Loss, needed int) Loss {
-	taken := Loss{Until: later.Until, State: later.State}
+	slices.SortFunc(marks, func(a, b *Loss) int { return cmp.Compare(a.Since, b.Since) })
+	taken := Loss{Until: later.Until, State: later.State, Since: min(marks[needed-1].Since, later.Until)}
 	for _, mark := range marks {
 		same := slices.DeleteFunc(slices.Clone(marks), func(m *Loss) bool { return !m.awaitsTheSame(mark) })
 		if len(same) >= needed && taken.Stands() {
 			taken.Missing, taken.Spare = mark.Missing, mark.Spare
-			for _, m := range same {
-				taken.Since = earlier(taken.Since, m.Since)
-			}
-			return taken
 		}
 	}
-	if l.Until == taken.Until && taken.Stands() {
-		l.State = taken.State
-		return l
+	switch {
+	case !taken.covers(&l):
+		return l.outranking(taken)
+	case l.Until == taken.Until && taken.Stands() && len(taken.Missing) == 0:
+		taken.Missing, taken.Spare = l.Missing, l.Spare
 	}
 	return taken
 }
@@ -203,7 +222,7 @@ func (l Loss) taking(later *Loss, marks []*Loss, needed int) Loss {
 // withoutUnshared keeps a fellow that has given up from ending the peer's own doubt, until the peer has its mark too.
 // So a doubt never goes without a mark in its place, and a liar's mark only keeps that liar from vouching for the past.
 func (s *State) withoutUnshared(r Report) Report {
-	if !r.Loss.Stands() || r.Loss.Until <= s.Loss.Until {
+	if !r.Loss.Stands() || r.Loss.Until <= s.Loss.Until && s.Loss.covers(&r.Loss) {
 		return r
 	}
 	if !s.Rooted {

@@ -61,8 +61,10 @@ func TestALossEndsWhenOneOfThreeIsBackOnItsOwnDisk(t *testing.T) {
 	if found := aLoss.Find(back); found.Stands() || found.Until != aLoss.Until {
 		t.Errorf("after a return: %+v", found)
 	}
-	if back[1].CopyUntil = cutAt; !new(aLoss.Find(back)).Stands() {
-		t.Error("a backup ends it")
+	back[1].CopyUntil = cutAt
+	afterBackup := aLoss.Find(back)
+	if back[1].CopyUntil = 0; !new(afterBackup.Find(back)).Stands() {
+		t.Error("a backup ends it, at least once nothing shows it to be one")
 	}
 	second := Loss{Until: tomorrow.Unix(), Missing: tagsOf(20, 21, 22), Spare: 2}
 	back = back[:1]
@@ -74,8 +76,22 @@ func TestALossEndsWhenOneOfThreeIsBackOnItsOwnDisk(t *testing.T) {
 	}
 }
 
+// Stand-ins have given up on the holders of a mark, which they never saw.
+func TestTheEndOfALaterLossLeavesAnEarlierOne(t *testing.T) {
+	later := Loss{Until: tomorrow.Unix(), Since: tomorrow.Unix() - 200, Missing: tagsOf(1, 2, 3), Spare: 2}
+	returner := Present{Report: Report{From: idOf(1), History: marked(aLoss)}}
+	if l := later.Find([]Present{{}, returner}); !l.Stands() || !slices.Equal(l.Missing, aLoss.Missing) {
+		t.Errorf("a stand-in is left with %+v", l)
+	}
+	found := Loss{Until: later.Until, Since: later.Since, State: Found}
+	s, _ := State{Named: oldSet, History: marked(aLoss)}.Renew(Self{ID: idOf(0)}, reports(marked(found), 1, 2, 3), now, 0)
+	if !s.Loss.Stands() || s.Loss.compare(&found) <= 0 {
+		t.Errorf("a returner is left with %+v", s.Loss)
+	}
+}
+
 func TestTwoLiarsNeitherSetNorEndALoss(t *testing.T) {
-	found, accepted := Loss{Until: aLoss.Until, State: Found}, aLoss
+	found, accepted := Loss{Until: aLoss.Until, State: Found, Since: cutAt}, aLoss
 	accepted.State = Accepted
 	for name, c := range map[string]struct{ own, said Loss }{
 		"set": {Loss{}, aLoss}, "found": {aLoss, found}, "accepted": {aLoss, accepted},

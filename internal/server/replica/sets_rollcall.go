@@ -135,14 +135,18 @@ func (l *leasing) takeAttendance(s *stretch) {
 			continue
 		}
 		present := lease.Present{Report: lease.Report{From: m.ID, Asked: p.asked}, Attendance: *p.attendance, Member: m}
-		rival := false
+		rival, loss := false, lease.Loss{}
 		for _, reported := range p.stretches {
 			if _, hit := overlap(reported.Span, s.span); hit && !reported.Bare {
 				if rival = rival || reported.Named != s.name; !reported.History.Proven {
 					present.History, present.Restarted = reported.History, true
 				}
+				if brought := reported.History.Loss; brought.Stands() && (!loss.Stands() || brought.Since < loss.Since) {
+					loss = brought
+				}
 			}
 		}
+		present.Loss = loss
 		if p.memory != nil {
 			present.Memory = *p.memory
 		}
