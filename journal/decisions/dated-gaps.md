@@ -44,6 +44,12 @@ It can end the day early only where the set saves writes already, so it never fr
 - Once roll calls remembered the missing for good, a break that was renewed each night would never have come to its day's end. Before, forgetting had ended it by accident. A later break now keeps the first one's day, and the rule that began the day anew at a heal went too.
 - A lane in doubt saves nothing for longer than its home relies on a fold. Accepting a loss would have cut that short, so the lane now goes by the mark's date.
 
+An independent, model-run test then found three wrong answers that the model had no room for:
+
+- We had ordered marks by date alone. Stand-ins that gave up on all of a mark's holders made a later one, which replaced it, and was found when those returned. A mark now says since when it accounts for the missing, and one that does not cover another is added to it.
+- A returner on a snapshot was passed over only while a holder remembered its stamp, so the evidence ran out and the mark did not. It now counts as missing for good.
+- A union that was just full above a loss lost its flag and kept its floor, so it had no cursor either.
+
 **What it removed.** A holder that returns after a day is now copied like any fellow, by the range that misses it. So these went: the visitor's right to the ranges that it once held, and each member's memory of those; the flag that one returner raised beside two lost holders; and the flags that a returner told to each term.
 
 **What it did not remove.** We meant the mark to replace the flags of [restoring](restoring.md) too, with their alibis. It cannot. Those are for a side that has wrongly retired the rest, and the rest have lost nobody: all that they have is the returners' word.
@@ -51,8 +57,18 @@ Three members who really saved posts and then died, and three liars who say so a
 For the same reason no flag can come before the first visit: until then the rest are in the state that three deaths leave. The way out is a post that carries its own admission. Any replica could then take it from any visitor, and restoring would go whole.
 Meanwhile, replicas pass their restorers on in polls, so that flag now outlasts all five of them.
 
+**Result.** A third of 90 peers were killed for good in a storm of seven minutes, in virtual time, with one seed (`murmur-lab run blackout-for-good --mode virtual --peers 90 --set data=5 --for 7m --load 0.5`).
+
+| | Answers flagged, of 1,389 | Lacking a post | Search p50 | p99 |
+|---|--:|--:|--:|--:|
+| The commit before | 681 | 0 | 144 ms | 515 ms |
+| With dated gaps | 551 | 0 | 153 ms | 662 ms |
+
+No date helps in the first two minutes, or on a short page. We did not trace the longer waits.
+
 **Cost.**
 
+- The peer has about 800 more lines, where it was meant to shrink.
 - Whatever flagged a range for a day with nothing lost now marks its older pages until someone accepts that: two deaths and a restart, three restored folders, the retirement of half. A network with no operator keeps such marks. Searches for common words and for two words mostly escape them, and rare words, people and profiles in that range do not.
 - A page is whole again 100 to 120 s after its set closes. Most naps end sooner, so the dates hardly help a storm.
 - While another set may be saving, the date costs one sync every 20 s.

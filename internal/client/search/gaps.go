@@ -75,11 +75,11 @@ func (p *progress) passGap() {
 	if p.gap.Kind == wire.NoGap || !p.progressed || p.home.Content() != shard.Posts {
 		return
 	}
-	switch clear := above(p.gap); {
-	case p.coverage.floor.Compare(clear) >= 0:
+	switch start := above(p.gap); {
+	case p.coverage.floor.Compare(start) >= 0:
 		p.gap = wire.Gap{}
-	case clear.Compare(p.high) <= 0 && (len(p.pool.results(clear)) >= p.least() || p.suffices(clear)):
-		p.coverage.floor, p.gap = clear, wire.Gap{}
+	case start.Compare(p.high) <= 0 && (len(p.pool.results(start)) >= p.least() || p.suffices(start)):
+		p.coverage.floor, p.gap = start, wire.Gap{}
 	}
 }
 
@@ -108,9 +108,9 @@ func (f *finding) passLosses(want int) {
 	for i := range f.shards {
 		s := &f.shards[i]
 		isLoss := s.Gap == api.GapLost || s.Gap == api.GapAccepted
-		clear := above(wire.Gap{Until: s.GapUntil.Unix()})
-		if newer := from(f.results, clear); isLoss && f.sure() && len(newer) >= max(want, 1) {
-			f.results, f.floor = newer, higher(f.floor, clear)
+		start := above(wire.Gap{Until: s.GapUntil.Unix()})
+		if newer := from(f.results, start); isLoss && f.sure() && len(newer) >= max(want, 1) {
+			f.results, f.floor = newer, higher(f.floor, start)
 			nameGap(s, wire.Gap{})
 		}
 	}

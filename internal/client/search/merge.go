@@ -121,7 +121,7 @@ func (g *gather) merge() gathered {
 	has(bare, g.isBare(got))
 	has(lapsed, doubtful)
 	has(short, dissent)
-	has(unconfirmed, !doubtful && !(isConfirmed && gapAgreed))
+	has(unconfirmed, !doubtful && (!isConfirmed || !gapAgreed))
 	has(doubted, doubtful && got.doubters < ring.Quorum)
 	return got
 }

@@ -101,7 +101,7 @@ func TestALossIsMarkedUntilAHolderReturns(t *testing.T) {
 }
 
 func TestALossThatAnotherTermCoversCostsNothing(t *testing.T) {
-	OverDays(t, 30, 0, func(t *testing.T, c *Calendar) {
+	OverDays(t, 30, 0, func(_ *testing.T, c *Calendar) {
 		three, others, lost := loseThreeReplicas(c)
 		far := slices.DeleteFunc(Numbered("far", 100), func(word string) bool {
 			return slices.ContainsFunc(c.RankedAt(word)[:9], func(p *Peer) bool { return slices.Contains(three, p) })
@@ -163,5 +163,71 @@ func TestAnAcceptedLossNeedsNoDaysWaitAndIsFoundAllTheSame(t *testing.T) {
 		time.Sleep(time.Minute)
 		expectGap(c, others[5], beacons, "", lost)
 		c.Expect("beacon", lost)
+	})
+}
+
+// markALoss loses the only post of "beacon" with three replicas, and waits until the range is marked.
+// It returns the other peers in ring order.
+func markALoss(c *Calendar) (others []*Peer, lost api.Receipt) {
+	ranked := c.RankedAt("beacon")
+	three, others := ranked[2:5], slices.Concat(ranked[:2], ranked[5:])
+	heal := c.Part(three, others[:4])
+	lost = c.Save(three[0], api.Draft{Text: "beacon"})
+	c.KillAll(three)
+	heal()
+	time.Sleep(3 * time.Minute)
+	passADay(c)
+	expectGap(c, others[7], beacons, api.GapLost, lost)
+	return others, lost
+}
+
+func TestAnOrThatJustFillsItsPageLeadsOnToALoss(t *testing.T) {
+	OverDays(t, 14, 0, func(t *testing.T, c *Calendar) {
+		others, lost := markALoss(c)
+		c.Save(others[5], api.Draft{Text: "beacon"})
+		c.Save(others[5], api.Draft{Text: "ferry"})
+		time.Sleep(Due)
+		expectGap(c, others[6], api.Request{Query: "beacon OR ferry", Limit: 3}, api.GapLost, lost)
+		either := api.Request{Query: "beacon OR ferry", Limit: 2}
+		first := expectGap(c, others[6], either, "", lost)
+		if first.Next == nil {
+			t.Fatal("a whole last page lacks the lost post")
+		}
+		either.Cursor = *first.Next
+		expectGap(c, others[6], either, api.GapLost, lost)
+	})
+}
+
+// The stand-ins never hear of the first loss. Their own mark is later, and misses only those who return.
+func TestALossThatIsFoundLeavesAnEarlierOne(t *testing.T) {
+	Long(t)
+	OverDays(t, 24, 0, func(_ *testing.T, c *Calendar) {
+		others, lost := markALoss(c)
+		holders := others[:7]
+		c.KillAll(holders)
+		time.Sleep(3 * time.Minute)
+		passADay(c)
+		for _, p := range holders {
+			c.Start(p)
+			time.Sleep(time.Minute)
+		}
+		expectGap(c, others[7], beacons, api.GapLost, lost)
+	})
+}
+
+func TestASnapshotThatWasNoticedNeverEndsALoss(t *testing.T) {
+	OverDays(t, 14, 0, func(_ *testing.T, c *Calendar) {
+		time.Sleep(time.Minute)
+		returner := c.RankedAt("beacon")[3]
+		snapshot := returner.Disk.Snapshot()
+		time.Sleep(time.Minute)
+		others, lost := markALoss(c)
+		returner.Disk = snapshot
+		c.Start(returner)
+		time.Sleep(4 * time.Minute)
+		expectGap(c, others[7], beacons, api.GapLost, lost)
+		c.RunFor(4 * time.Hour)
+		time.Sleep(time.Minute)
+		expectGap(c, others[7], beacons, api.GapLost, lost)
 	})
 }

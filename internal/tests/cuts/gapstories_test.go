@@ -46,18 +46,18 @@ func (s *gapStory) strike() {
 	}
 	rest := slices.DeleteFunc(slices.Clone(up), func(p *Peer) bool { return slices.Contains(some, p) })
 	// The more faults are under way, the likelier it is that one ends, or lasts for a day.
-	switch n := [...]int{2 + s.Rand.IntN(5), s.Rand.IntN(5), s.Rand.IntN(3) / 2}[len(s.undo)]; {
-	case n == 0:
+	switch [...]int{2 + s.Rand.IntN(5), s.Rand.IntN(5), s.Rand.IntN(3) / 2}[len(s.undo)] {
+	case 0:
 		s.T.Log("the last fault ends")
 		s.undo[len(s.undo)-1]()
 		s.undo = s.undo[:len(s.undo)-1]
-	case n == 1:
+	case 1:
 		s.T.Log("a day passes")
 		s.RunFor(25 * time.Hour)
-	case n == 2:
+	case 2:
 		s.T.Log(len(some), "restart")
 		s.RestartWith(some, time.Second, nil)
-	case n == 3:
+	case 3:
 		s.T.Log(len(some), "are cut off")
 		s.undo = append(s.undo, s.Part(some, rest))
 	default:
