@@ -75,11 +75,11 @@ func (p *progress) passGap() {
 	if p.gap.Kind == wire.NoGap || !p.progressed || p.home.Content() != shard.Posts {
 		return
 	}
-	switch clear := above(p.gap); {
-	case p.coverage.floor.Compare(clear) >= 0:
+	switch start := above(p.gap); {
+	case p.coverage.floor.Compare(start) >= 0:
 		p.gap = wire.Gap{}
-	case clear.Compare(p.high) <= 0 && (len(p.pool.results(clear)) >= p.least() || p.suffices(clear)):
-		p.coverage.floor, p.gap = clear, wire.Gap{}
+	case start.Compare(p.high) <= 0 && (len(p.pool.results(start)) >= p.least() || p.suffices(start)):
+		p.coverage.floor, p.gap = start, wire.Gap{}
 	}
 }
 
@@ -102,13 +102,15 @@ func nameGap(account *api.ShardAnswer, gap wire.Gap) {
 	}
 }
 
-// passLosses takes the losses off the accounts of a finding whose page is full above them. A part of a search may be
-// short, and so reach into a loss, though the other parts fill the page.
+// passLosses takes the losses off the accounts of a finding whose page is full above them. It then ends there.
+// A part of a search may be short, and so reach into a loss, though the other parts fill the page.
 func (f *finding) passLosses(want int) {
 	for i := range f.shards {
 		s := &f.shards[i]
 		isLoss := s.Gap == api.GapLost || s.Gap == api.GapAccepted
-		if isLoss && want > 0 && len(f.results) >= want && f.results[want-1].ID.Time().After(s.GapUntil) {
+		start := above(wire.Gap{Until: s.GapUntil.Unix()})
+		if newer := from(f.results, start); isLoss && f.sure() && len(newer) >= max(want, 1) {
+			f.results, f.floor = newer, higher(f.floor, start)
 			nameGap(s, wire.Gap{})
 		}
 	}
