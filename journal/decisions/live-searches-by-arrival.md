@@ -29,12 +29,31 @@ Only the chosen ones were built. The others were ruled out by reasoning or arith
 
 A backdated import floods nobody. A stream drops the hints below its opening page without a read.
 
+## Results
+
+One run each in virtual time, where bytes do not depend on the machine. Idle costs are of `NoNewsIsCheap`, both ways.
+
+| | By date | By arrival | With a pass's first page reading on |
+|---|--:|--:|--:|
+| An hour with no news: a word | 0.21 MB | 0.21 | 0.21 |
+| `from:@ana` | 0.37 MB | 0.37 | 0.38 |
+| 30 authors | 4.96 MB | 4.97 | 4.53 |
+| A minute with a post and its delete: a word | 27 kB | 20 | 20 |
+| 30 authors | 59 kB | 60 | 61 |
+| A late post below 1,050 others | `skipped` | given | given |
+| The same below 330, among 24 followers with relays | `skipped` | given within 10 s, as is a delete | the same |
+
+The last column came from a failure. At one seed, a feed without watches lacked a post for four minutes: each of its passes read all 50 shards for the head, and all again for one author's older posts.
+A head that begins a pass now reads on in that author's shard.
+
+Crowds of 300 were run only against a model of the replicas, and the figures for 1,000 are arithmetic. What the logs cost a relay was not measured. It answers about one request a second from its children, and makes one.
+
 ## What it replaced
 
 The sweep and the look at strays became one pass, which runs only when logs cannot be had. The counts in tips and the repeat of the latest one went, since a renewal lists what a lost tip named.
 So did the two passes after a stream's watches began or one was lost, and a feed's own rules for reading one author's shard.
 
-We hoped for less code, and did not get it. The pass could not go: lanes, gaps and holders without room all need it.
+We hoped for less code, and got about 690 lines more, 290 of them the logs of holders and relays. The pass could not go: lanes, gaps and holders without room all need it.
 
 ## What is left
 

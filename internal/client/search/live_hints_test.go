@@ -60,6 +60,20 @@ func TestAStreamOwnsUpToAGapInItsLogsAndReadsAgain(t *testing.T) {
 	s.expect(40, "skipped from ever to 103, current since 103, 1501-1501, deleted 700")
 }
 
+func TestAStreamTakesBackADeletedPostThatAFlaggedReadGave(t *testing.T) {
+	s := newStage(t)
+	s.followLogs()
+	s.expect(100, "current since ever")
+	s.post(1, time.Minute, 0)
+	s.remove(1)
+	s.post(30, 0, time.Millisecond)
+	s.expect(30, "2-31")
+	s.find = func(quest) finding { return finding{results: s.posts} }
+	s.expect(1, "1-1")
+	s.find = s.answer
+	s.expect(5, "deleted 1")
+}
+
 func TestAStreamLetsGoOfDatesThatWereHandedOver(t *testing.T) {
 	s := busyWithLogs(t, false)
 	s.logged.from = posting.FirstAt(posting.OrderAt(noon.Add(10 * time.Second)))

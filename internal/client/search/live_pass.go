@@ -79,10 +79,13 @@ func (w *watch) passOn(now, asked time.Time, reached posting.ID) {
 	}
 }
 
-// restOfPass returns the quest for its next page. Below the dates in which any match is news, that begins at a held
-// post, since any number of matches may lie between two of those.
+// wholeFrom returns the ID from which a pass reads every match.
+func (w *watch) wholeFrom() posting.ID { return higher(higher(w.remembered, w.unskipped), w.heldFrom) }
+
+// restOfPass returns the quest for its next page. Below wholeFrom that begins at a held post, since any number of
+// matches may lie between two of those.
 func (w *watch) restOfPass() (q quest, more bool) {
-	whole := higher(higher(w.remembered, w.unskipped), w.heldFrom)
+	whole := w.wholeFrom()
 	lowest, highest := w.heldBelow(w.pass.floor)
 	q = quest{low: lower(whole, lowest), high: highest, want: api.MaxLimit}
 	if w.pass.floor.Compare(whole) > 0 {

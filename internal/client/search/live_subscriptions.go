@@ -96,8 +96,7 @@ func noteRead(ctx context.Context, g *gather, got *gathered) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.readsToGo = max(v.readsToGo-1, 0)
-	home := v.all[hotQuery{shard.Shard{Home: what.home.Home}, what.filter}]
-	if home != nil && home.relayed && !g.read.IsFirstPage() {
+	if !g.read.IsFirstPage() && v.isRelayed(what.filter) {
 		return // a crowd must not gather at the holders
 	}
 	relayed := g.read.IsFirstPage() && len(relays) > 0
@@ -113,6 +112,16 @@ func noteRead(ctx context.Context, g *gather, got *gathered) {
 	if s.readAt, s.peers, s.seats = time.Now(), g.Holders(), max(g.NeedsToConfirm(), ring.Quorum); relayed {
 		s.peers, s.seats = relays, relaySeats
 	}
+}
+
+// isRelayed reports whether any of a query's terms has relays. It needs mu.
+func (v *subscriptions) isRelayed(filter shard.Filter) bool {
+	for _, s := range v.all {
+		if s.relayed && s.what.filter == filter {
+			return true
+		}
+	}
+	return false
 }
 
 // noteSkippedHome keeps a live search awake, since only the home could tell of what follows its lanes.

@@ -162,12 +162,12 @@ func (w *watch) turnWithHead(now time.Time) (t turn) {
 		w.behindSince = now
 	}
 	reached, asked, ok := w.readHead(now)
-	wasHeldUp := w.inLine > pageEvery
+	wasHeldUp := w.now().Sub(now) > pageEvery
 	w.headReads = int(w.reads.Swap(0))
 	period := time.Duration(w.headReads) * turnPerRead
 	w.slow = period > pageEvery
 	if w.headFailures = (w.headFailures + 1) * btoi(!ok); ok {
-		w.behindSince, w.inLine, t.hadHead = time.Time{}, 0, true
+		w.behindSince, t.hadHead = time.Time{}, true
 		t.meanwhile = func() {
 			w.lookForHints(now, w.settled) // the next heads will find newer ones
 			w.passOn(now, asked, reached)
@@ -232,6 +232,7 @@ func (w *watch) readHead(now time.Time) (reached posting.ID, asked time.Time, ok
 	if w.take(head); !head.sure() {
 		return reached, asked, false
 	}
+	w.inLine = 0 // what a catch-up waits counts, since the head grows old meanwhile
 	reached, w.crowded, w.sampling = head.floor, head.relayed, w.sampling && overtaken
 	w.relayCount, w.missed = head.relayCount, w.missed && reached.Compare(w.horizon) > 0
 	if !w.sampling && (reached.Compare(w.settled) > 0 || w.needsLongPage(reached)) {
@@ -275,9 +276,14 @@ func (w *watch) fill(f finding, q quest) finding {
 	return f
 }
 
+// firstPage ends at what is settled, unless it begins a pass. A feed's parts then read on for a few reads more, where
+// the next page of the pass would read all of its shards.
 func (w *watch) firstPage(size int) quest {
-	settled := w.settled
-	return quest{high: shard.Top(), want: size, enough: func() posting.ID { return settled }}
+	enough := w.settled
+	if w.pass == nil && !w.nextPass().After(w.now()) {
+		enough = lower(enough, w.wholeFrom())
+	}
+	return quest{high: shard.Top(), want: size, enough: func() posting.ID { return enough }}
 }
 
 // needsLongPage reports whether a crowd's stream should read all that relays hold, which costs the replicas nothing.
@@ -369,6 +375,9 @@ func (w *watch) take(f finding, hinted ...posting.ID) {
 		isWanted := record.ID.Compare(w.unskipped) >= 0 || slices.Contains(hinted, record.ID)
 		if isWanted && !isBuried && w.isNews(record.ID) {
 			w.given[record.ID], w.held[record.ID], w.news = true, record, append(w.news, record)
+			if !f.sure() { // it may be deleted, and the logs may have said so long ago
+				w.doubtedAt = w.now()
+			}
 		}
 	}
 	for _, id := range f.deleted {

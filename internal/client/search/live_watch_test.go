@@ -352,6 +352,23 @@ func TestAStreamWhoseReadsDragOnSaysSoBeforeTheyEnd(t *testing.T) {
 	}
 }
 
+func TestAFeedIsNotCurrentAfterACatchUpThatWaitedLong(t *testing.T) {
+	s := newStage(t)
+	s.expect(1000, "current since ever")
+	s.post(300, 0, time.Second/100)
+	s.find = func(q quest) finding {
+		for range 100 { // authors
+			q.reading()
+		}
+		for range 20 * btoi(q.high != shard.Top()) {
+			s.now = s.now.Add(turnEvery)
+			s.waited(0)
+		}
+		return s.answer(q)
+	}
+	s.expect(1, "1-300, falters")
+}
+
 func TestAStreamOpensWithAFullPageThoughItsReadsAreShort(t *testing.T) {
 	s := newStage(t)
 	s.short = stride{less: api.MaxLimit - 1}

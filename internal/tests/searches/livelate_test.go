@@ -2,11 +2,14 @@ package searches_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 func tide(int) api.Draft { return api.Draft{Text: "#tide"} }
@@ -33,6 +36,37 @@ func TestAStreamGivesLatePostsAndDeletesBelowItsNewestThousand(t *testing.T) {
 		Offline(phone, false)
 		time.Sleep(Due)
 		s.Expect(t, "current unavailable current", posts)
+	})
+}
+
+func TestAStreamFindsWhatCameJustBeforeAllItsHoldersLostTheirLogs(t *testing.T) {
+	whileResting(t, 0, func(_ *testing.T, r resting, _ *sync.Map) {
+		Offline(r.phone, true)
+		post := r.Save(r.author, api.Draft{Text: "storm", Time: time.Now().Add(-time.Hour)})
+		for _, text := range Numbered("storm no", 25) {
+			r.Save(r.author, api.Draft{Text: text})
+		}
+		time.Sleep(Due)
+		r.Tune = func(*node.Config) {}
+		for _, holder := range r.holders {
+			r.Restart(holder)
+		}
+		Offline(r.phone, false)
+		comesToShow(r.World, r.Stream, post, true, time.Minute)
+	})
+}
+
+func TestAStreamReportsEveryDeleteOfAPurge(t *testing.T) {
+	InWorld(t, 8, 10000, func(t *testing.T, w *World) {
+		s := w.Watch(w.Phone(), "#tide")
+		var posts []api.Receipt
+		for range 2 * wire.MaxChangedTombstones {
+			posts = append(posts, w.Save(w.Peers[0], tide(0)))
+		}
+		s.Expect(t, "current", posts)
+		w.Purge(w.Peers[0], api.Purge{All: true})
+		time.Sleep(time.Minute)
+		s.Expect(t, "current", nil)
 	})
 }
 
