@@ -1,3 +1,5 @@
+Partly replaced by [hearing-holders](hearing-holders.md): when a read ends.
+
 # Reads that contacts start
 
 This replaces the forwarding of searches for slow links, and their delegation to contacts.

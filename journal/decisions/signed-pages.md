@@ -1,3 +1,5 @@
+Partly replaced by [four-votes](four-votes.md): how many votes prove a page.
+
 # Pages that their holders sign
 
 This replaces quorums of relays, the pull, and contacts that relay a flare.

@@ -28,7 +28,7 @@ This replaces what [three hostile replicas](three-hostile-replicas.md) says abou
 
 In the first pair a search cost 33.2 and 35.6 kB. The last run was not repeated, so no storm shows fewer gaps. Its five printed gaps had four or five hostile responders, which this does not cure.
 
-**What is left.** Four holders or four contacts. Four liars' ballot is that of four honest holders beside three sleepers (`TestFourLiarsSendTheBallotOfFourHonestHolders`). Demanding five was not built. [Folds and outlines](three-liars-feign-a-fold-or-outline.md) were mended later.
+**What is left.** Four holders or four contacts, [now only beside late honest ones](../../decisions/hearing-holders.md). Four liars' ballot is that of four honest holders beside three sleepers (`TestFourLiarsSendTheBallotOfFourHonestHolders`). Demanding five was not built. [Folds and outlines](three-liars-feign-a-fold-or-outline.md) were mended later.
 
 **Tests.** `TestThreeReplicasHideNoPostsWithoutAFlag`, `TestThreeReplicasShowNoDeletedPostWithoutAFlag`, `TestThreeContactsHideNoPostsWithoutAFlag`, `TestThreeReplicasHideNoHandover`,
 `TestHostileHoldersAndRelaysNeitherHideNorBringBack`, `TestAnswersAreWholeRightAfterTwoCrashes` and `TestThreeReplicasAloneStillShowEverySavedPost`.

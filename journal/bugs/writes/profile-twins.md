@@ -10,6 +10,6 @@
 
 **Cost.** Nine bytes a reference, so about 200 for a page of them. Readers of earlier releases need no change.
 
-**What is left.** Votes sign short references, so one relay can probably still do this to a hot page. Longer ones there need a new wire.
+**Hot pages** were mended later: [votes sign whole sums](../../decisions/four-votes.md#twins).
 
 **Tests.** `TestATwinOfAListedProfileDoesNotStandInForIt` and `TestAPageGivesTheWholeSumOfEachProfile`.
