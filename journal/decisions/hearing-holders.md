@@ -66,7 +66,7 @@ Lookups in which the liars are enough, if they also have accomplices near the te
 Reads of lanes, of many shards at once, of one record, and all reads under strain ask the standbys only when replicas are late. They wait for the fifth replica. Four hostile replicas beside a late fifth win those: 5e-6 at 5%.
 
 With `--set hostile=20%` the same three seeds had no silent gap, before or after. They were slower and more often flagged: 151 / 999 ms and 211 flags before, 172 / 1,250 ms and 558 after. Flagged answers that lacked a due post went from none to 42.
-Most of that is one seed, in which three of the hot tag's holders were hostile and three stalled. Its tag was flagged for 16 s, not 4. @G@
+Most of that is one seed, in which three of the hot tag's holders were hostile and three stalled. Its tag was flagged for 16 s, not 4. Two of them invent hand-overs, but following only those that three pages show left the seed's flags as they were. The cause was not traced.
 The storm's liars are of six kinds and no quicker than others, so a network of this size shows no gain. The tests do.
 
 ## The contact that keeps letters
