@@ -40,7 +40,7 @@ func (g *gather) askReplicas(gathered) {
 	}
 }
 
-// standbysDue: the read asks all seven at once, or the replicas are late and not just busy, too few, in doubt or divided.
+// standbysDue: the plan asks all seven, or the replicas are late and not just busy, too few, in doubt or divided.
 func (g *gather) standbysDue(got gathered) bool {
 	notJustBusy := !g.Overloaded() || g.Stale() || got.flaw == unconfirmed
 	return g.AllSeven || g.Late() && notJustBusy || g.NeedsStandbys() || got.flaw == lapsed || got.divided
