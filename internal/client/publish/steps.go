@@ -110,6 +110,9 @@ func (j *job) mustWait(record *posting.Record) bool {
 }
 
 func (j *job) commit() (err error) {
+	if j.awaitsNewParts() {
+		return errAgain
+	}
 	if post, seen := j.found.Peek(j.subject.ID); seen && post == nil && len(j.Former) > 0 {
 		j.found.Remove(j.subject.ID) // the network has the deleted post again
 	}

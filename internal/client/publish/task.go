@@ -53,6 +53,8 @@ type task struct {
 	Recalled bool `cbor:"31,keyasint,omitzero"`
 	// Upgraded is false in a store of up to version 4.
 	Upgraded bool `cbor:"42,keyasint,omitzero"`
+	// Inherited says that the task comes from such a store.
+	Inherited bool `cbor:"43,keyasint,omitzero"`
 	// Edit is set for a profile, unless it is a duty.
 	Edit *profile.Edit `cbor:"50,keyasint,omitzero"`
 }

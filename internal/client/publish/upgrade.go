@@ -125,7 +125,29 @@ func decodeFirstTask(encoded []byte) (task, error) {
 // That release told of a list's withdrawal by a note, which nothing reads any more.
 func (t *task) upgrade(record *posting.Record) {
 	t.Caution.Copied = t.Caution.Copied || t.Unconfirmed || !t.Upgraded && record.IsSetRecord()
-	t.Unconfirmed = false
+	t.Unconfirmed, t.Inherited = false, t.Inherited || !t.Upgraded
+}
+
+// awaitsNewParts reports whether the job is an earlier release's delete of a part of a list, while a new part is in the
+// outbox. That release unmuted a key by copying the rest of its part, so the delete alone would take those off too.
+func (j *job) awaitsNewParts() bool {
+	if !j.Inherited || j.Sent || j.Unfinished || j.isDuty() || j.subject.Kind != posting.Tombstone || len(j.Former) == 0 {
+		return false
+	}
+	old, err := posting.Parse(j.Former[0])
+	if err != nil || !old.IsSetRecord() || j.Barred(old) != nil {
+		return false
+	}
+	pending := false
+	err = j.ownTasks(nil, func(_ []byte, t task, part *posting.Record) bool {
+		pending = t.Inherited && part.Author == old.Author && part.IsSetRecord()
+		return !pending
+	})
+	if !pending {
+		return err != nil
+	}
+	withdrawn, err := j.Withdrawn(j.ctx, old)
+	return err != nil || !withdrawn
 }
 
 // respelledAtOnce is about five minutes' work, which a restart may make a peer repeat.
