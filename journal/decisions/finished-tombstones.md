@@ -16,7 +16,24 @@ delete said `saved` while the post showed.
 
 The mark is a byte that the signature does not cover. A hostile holder can take it off, and repair then spreads that.
 But no duty ends for it, and a holder that has the duty still shows the post to a repeat, which then clears the terms
-itself. So a lie works only where the old design failed with no liar. That stays a known issue.
+itself.
+
+## One replica's word
+
+We first thought that a lie could work only where the duty's holders had failed. That was wrong: the post may never have
+reached its author's shard, so that nobody has a duty. The writer also believed `Finished` from any one ruling, even
+a gate's. One liar thus ended a delete that was waiting for its post.
+
+Now it takes three free signatures of the author's shard that say so. If only some do, the writer waits a round trip and
+a half for the rest, so that one quick liar cannot keep a repeat pending. Other deletes wait no longer than before.
+
+That does not stop a holder that stores the finished tombstone, since repair gives it to the honest ones. It stays a
+known issue. Two cures were weighed, and neither was built:
+
+| Cure | Its trouble |
+|---|---|
+| Repair copies a tombstone as finished only from three holders | A write with a free admission would need a like check. A mark that is left on two holders would be lost for good. |
+| A replica that has the post's recall never says `Finished` | Recalls stay, so a delete that the holders finish when its post comes would be pending for ever. |
 
 ## What it costs
 

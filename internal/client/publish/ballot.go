@@ -97,6 +97,9 @@ func (b *ballot) hear(t tally) (move, ruled) {
 		return b.hearPeeks(t.answers, patient)
 	}
 	if r, decided := decide(t.answers, b.record, b.period, b.claim); decided {
+		if patient && r.mayProveFinished(t.answers) {
+			return wait, ruled{}
+		}
 		b.lacksFourth = b.lacksFourth && b.claim == nil
 		return conclude, r
 	}
@@ -195,6 +198,14 @@ func says(verdicts ...wire.Verdict) func(ruling) bool {
 	return func(a ruling) bool { return slices.Contains(verdicts, a.Body.Verdict) }
 }
 
+// saysFinished is one replica's word, which nothing proves. So it takes a quorum of the author's shard.
+func saysFinished(a ruling) bool { return a.Body.Verdict == wire.SignedFree && a.Body.Finished }
+
+// mayProveFinished reports whether further rulings could save a delete that has not been shown its post.
+func (r ruled) mayProveFinished(answers []ruling) bool {
+	return r.admission != nil && !r.finished && len(r.met) == 0 && slices.ContainsFunc(answers, saysFinished)
+}
+
 // decide returns the outcome of proven rulings, if they make one.
 func decide(answers []ruling, record *posting.Record, period uint64, claim *posting.Record) (r ruled, decided bool) {
 	for _, a := range answers {
@@ -221,7 +232,7 @@ func decide(answers []ruling, record *posting.Record, period uint64, claim *post
 				admission.Signatures = append(admission.Signatures, a.Body.Signature)
 			}
 			r.admission, r.recalled, r.signedBy = admission, verdict == wire.Recalled, signers[0].Set
-			r.finished = slices.ContainsFunc(answers, func(a ruling) bool { return a.Body.Finished })
+			r.finished = claim == nil && len(quorum.Agreeing(answers, saysFinished)) >= ring.Quorum
 			return r, true
 		}
 	}

@@ -1,9 +1,11 @@
 package publish
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -55,6 +57,32 @@ func TestBallotTranscripts(t *testing.T) {
 			if got != l.want {
 				t.Errorf("%s, at %d ms: %s, want %s", name, l.ms, got, l.want)
 			}
+		}
+	}
+}
+
+func TestOnlyAQuorumOfTheAuthorsShardFinishesADelete(t *testing.T) {
+	for name, c := range map[string]struct {
+		claim           *posting.Record
+		answers, saying int
+		waiting         bool
+		next            move
+		finished        bool
+	}{
+		"none says so":            {nil, 3, 0, true, conclude, false},
+		"two, with more to come":  {nil, 3, 2, true, wait, false},
+		"two of all":              {nil, 5, 2, false, conclude, false},
+		"three":                   {nil, 4, 3, true, conclude, true},
+		"a gate, which can't say": {claim, 3, 3, false, conclude, false},
+	} {
+		answers := rulingsOf(slices.Repeat([]wire.Verdict{wire.SignedFree}, c.answers)...)
+		for i := range c.saying {
+			answers[i].Body.Finished = true
+		}
+		b := ballot{record: deletion, claim: c.claim, period: slot.Period, grace: time.Second}
+		next, r := b.hear(tally{at: noon, period: slot.Period, answers: answers, waiting: c.waiting})
+		if next != c.next || r.finished != c.finished {
+			t.Errorf("%s: %s, finished %v", name, next, r.finished)
 		}
 	}
 }

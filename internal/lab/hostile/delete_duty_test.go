@@ -1,7 +1,6 @@
 package hostile
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/proto/wire"
@@ -184,17 +182,11 @@ func TestARepeatedDeleteIsPendingWhileTheHoldersOfItsDutyAreMissing(t *testing.T
 	})
 }
 
-// Holders finish the deletes of apps and of lost devices, so the mark cannot need the author's signature.
-func TestKnownBugAForgedMarkSavesADeleteWhoseDutyIsLost(t *testing.T) {
+func TestOneForgedMarkDoesNotSaveADeleteWhoseDutyIsLost(t *testing.T) {
 	simulate(t, 24, func(w *world) {
-		post, state := w.loseTheDuty(true)
-		time.Sleep(due)
-		knownbug.Always(w.T, func() error {
-			if found, partial := w.search(w.reader, post.Text); state == api.Saved && !partial && len(found) > 0 {
-				return errors.New("a whole answer has a post whose delete was called saved")
-			}
-			return nil
-		})
+		if _, state := w.loseTheDuty(true); state != api.Pending {
+			w.Errorf("the delete of a post that its word still has is %q", state)
+		}
 	})
 }
 
