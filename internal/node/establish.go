@@ -105,7 +105,7 @@ func establish(ctx context.Context, cfg *Config) (s self, isNew bool, err error)
 		return s, false, err
 	}
 	return s, true, cfg.Store.Update(func(w store.Writer) error {
-		if err := s.put(w); err != nil || !s.founder {
+		if err := cmp.Or(s.put(w), founding{Seed: s.seed}.put(w)); err != nil || !s.founder {
 			return err
 		}
 		return replica.MarkFounded(w)

@@ -4,9 +4,13 @@ import (
 	"context"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/disk/metakey"
+	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -21,9 +25,20 @@ const (
 	retellEvery = time.Second
 )
 
-// isFounding reports whether the peer may be one of a new network's first members.
+// founding is stored with a new peer, until one of its runs has lasted foundingTime and the network has a quorum.
+type founding struct {
+	// Seed is the peer that this one joined, and Marked the Unix time that it has marked, if any.
+	Seed   peerid.ID `cbor:"1,keyasint"`
+	Marked int64     `cbor:"2,keyasint,omitzero"`
+}
+
+func (f founding) put(w store.Writer) error {
+	return store.PutCBOR(w, store.Meta, []byte(metakey.Founding), f)
+}
+
+// isFounding is for a peer that has a stored founding, and reports whether that still lasts.
 func (n *Node) isFounding() bool {
-	return n.isNew && (time.Since(n.started) < foundingTime || n.client.Overlay.Sizes().Members < ring.Quorum)
+	return time.Since(n.started) < foundingTime || n.client.Overlay.Sizes().Members < ring.Quorum
 }
 
 // noteRefounding takes the Unix time of the founding, once.
@@ -35,26 +50,39 @@ func (n *Node) noteRefounding(at int64) {
 }
 
 // watchFounding marks the loss when the founder finds it, or a member hears of it from the peer that it joined.
-func (n *Node) watchFounding(seed peerid.ID) {
+func (n *Node) watchFounding() {
+	var f founding
+	encoded, err := store.Get(n.cfg.Store, store.Meta, []byte(metakey.Founding))
+	stored := err == nil && cbor.Unmarshal(encoded, &f) == nil
 	wire.RefoundedMethod.Handle(n.client.Endpoint, func(_ context.Context, from peerid.Peer, at int64) (struct{}, error) {
-		if from.ID == seed {
+		if from.ID == f.Seed {
 			n.noteRefounding(min(at, n.clock.Now().Unix()))
 		}
 		return struct{}{}, nil
 	})
-	if !n.isNew {
-		return
+	if stored {
+		n.chores.Go(func() { n.seeFoundingThrough(f) })
 	}
-	n.chores.Go(func() {
+}
+
+// seeFoundingThrough repeats the mark of an earlier run, which may have stopped before it had told everyone.
+// If the disk fails, the next run only watches again.
+func (n *Node) seeFoundingThrough(f founding) {
+	for f.Marked == 0 && n.isFounding() && n.ctx.Err() == nil {
 		select {
-		case at := <-n.refounded:
-			if n.isFounding() {
-				n.replica.NoteLoss(at)
-				n.tellOfRefounding(at)
-			}
+		case f.Marked = <-n.refounded:
+			_ = n.cfg.Store.Update(f.put)
+		case <-time.After(max(foundingTime-time.Since(n.started), retellEvery)):
 		case <-n.ctx.Done():
 		}
-	})
+	}
+	if f.Marked != 0 {
+		n.replica.NoteLoss(f.Marked)
+		n.tellOfRefounding(f.Marked)
+	}
+	if n.ctx.Err() == nil {
+		_ = n.cfg.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, []byte(metakey.Founding)) })
+	}
 }
 
 // tellOfRefounding reaches the members that have joined already. Later ones inherit the mark with their ranges.

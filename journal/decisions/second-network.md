@@ -42,6 +42,12 @@ Newcomers that come sooner answer with no flag until then.
 
 **Cost.** A stranger with two sockets, who knows a founder's address in its first ten minutes, makes its operators accept a loss that never was. So does founding anew at the address of a network that still runs.
 
+**Restarts.** At first only the run that made the peer watched for calls, so a founder that was stopped after 2 s and started as a service marked nothing.
+Now the store says that a peer is new, with whom it joined and what it has marked, until one run has lasted ten minutes and there are three members.
+Ten minutes by the calendar would miss a founder that is started again the next day. The stored date keeps a restart from undoing `accept-loss`.
+
+**The date.** The first network goes on saving, and no fixed date covers that. Moving the mark with each call would let any stranger undo an acceptance for ever, so this is a known issue.
+
 **Left.** A closed founder cannot check who calls, and marks nothing. Its old invitations are refused, so nobody joins it unawares.
 
 **Test.** `TestNewcomersToAFoundersSecondNetworkFlagTheirAnswers`.

@@ -8,6 +8,8 @@ const (
 	// Self holds the peer's key beside its data, so that a peer that has lost the one is a stranger to the other.
 	Self     = "node/self"
 	LastSent = "node/sent"
+	// Founding is there while the peer may be one of a new network's first members.
+	Founding = "node/founding"
 	// NetworkSecret is there in a closed network.
 	NetworkSecret = "node/secret"
 )
