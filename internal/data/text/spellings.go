@@ -138,7 +138,7 @@ func wordSpellings(word string) []string {
 	return []string{withoutChillus.Replace(word)}
 }
 
-// An Urdu keyboard has its own code points for heh and teh marbuta.
+// An Urdu keyboard has its own code points for heh and ta marbuta.
 var (
 	toUrduKeys   = strings.NewReplacer("ه", "ہ", "ة", "ۃ")
 	toArabicKeys = strings.NewReplacer("ہ", "ه", "ۃ", "ة")
@@ -159,6 +159,14 @@ var contractionsByLetters = func() map[string]string {
 	}
 	return spelled
 }()
+
+// unfoldedSpellings returns those that follow from what folding drops, so that no replica could find them.
+func unfoldedSpellings(typed string) []string {
+	if joined := withChillus.Replace(typed); joined != typed {
+		return []string{joined}
+	}
+	return linkSpellings(typed)
+}
 
 // arabicSpellings adds the article. The other prefixes are too many to ask for, and are indexed instead.
 func arabicSpellings(word string) []string {
