@@ -13,7 +13,9 @@ Each entry tells how one decision was made: the problem, the options with their 
 - [hedging](decisions/hedging.md): the rarest term or all; fixed or learned delays. *Partly replaced* by [reads-ahead](decisions/reads-ahead.md): forwarding.
 - [sieves](decisions/sieves.md): filtering a large shard.
 - [terms](decisions/terms.md): what a word is in every script.
+- [spellings-without-new-terms](decisions/spellings-without-new-terms.md): other spellings, links and mentions, with nothing to migrate.
 - [people](decisions/people.md): finding people by any of their names.
+- [live-searches-by-arrival](decisions/live-searches-by-arrival.md): streams that follow logs of changes, and not dates.
 - [resting-live-searches](decisions/resting-live-searches.md): live searches that cost nothing without news.
 
 Also: [tail-at-full-size](measurements/tail-at-full-size.md), [side-queries-starve-the-tree](decisions/side-queries-starve-the-tree.md), [unmarked-pages](decisions/unmarked-pages.md), [listing-across-shards](decisions/listing-across-shards.md), [many-authors](decisions/many-authors.md), [ties](decisions/ties.md), [labels](decisions/labels.md), [late-terms](decisions/late-terms.md), [fetch-by-id](decisions/fetch-by-id.md), [finding-more](decisions/finding-more.md), [shedding](decisions/shedding.md), [live-search](decisions/live-search.md).
@@ -27,6 +29,7 @@ Measurements of earlier code: [tail](measurements/tail.md), [cheaper-searches](m
 - [shard-size](decisions/shard-size.md): how large a shard and how busy a lane should be.
 - [folding-lanes](decisions/folding-lanes.md): what becomes of lanes that fall silent.
 - [scheduler](decisions/scheduler.md): one owner for the upload, and why queues lost.
+- [congestion](decisions/congestion.md): one measure of shortage, and a pace for writers.
 - [overload](decisions/overload.md): the first ways of living within the budget. *Partly replaced* by [scheduler](decisions/scheduler.md): the buckets and their levels.
 
 Also: [relays-in-one-round-trip](decisions/relays-in-one-round-trip.md).
@@ -36,11 +39,15 @@ Also: [relays-in-one-round-trip](decisions/relays-in-one-round-trip.md).
 - [admission](decisions/admission.md): counting a rate that no shard can see.
 - [publishing](decisions/publishing.md): a publish in three round trips. *Partly replaced* by [admission](decisions/admission.md): the offer that went ahead.
 - [publishing-as-steps](decisions/publishing-as-steps.md): a write as a pure sequence of steps.
+- [ids-never-change](decisions/ids-never-change.md): why a post with a wrong date is held, and not signed anew.
+- [finished-tombstones](decisions/finished-tombstones.md): evidence that a delete is saved.
+- [profiles-by-fields](decisions/profiles-by-fields.md): profiles that merge without clocks.
+- [sets-of-keys](decisions/sets-of-keys.md): lists of mutes as observed-remove sets.
 - [pending-writes](decisions/pending-writes.md): why a write is refused at once or never.
 - [purges-by-epochs](decisions/purges-by-epochs.md): purges that any holder can apply.
 - [posts-at-full-size](measurements/posts-at-full-size.md): why posts were slow on 100,000 peers.
 
-Also: [quicker-posts](decisions/quicker-posts.md), [app-keys](decisions/app-keys.md).
+Also: [pending-parts-at-upgrade](decisions/pending-parts-at-upgrade.md), [many-records-on-poor-links](decisions/many-records-on-poor-links.md), [quicker-posts](decisions/quicker-posts.md), [app-keys](decisions/app-keys.md).
 Measurements of earlier code: [post-cost](measurements/post-cost.md).
 
 ## Replicas and cuts
@@ -51,22 +58,25 @@ Measurements of earlier code: [post-cost](measurements/post-cost.md).
 - [cuts](decisions/cuts.md): no wrong answer through a sequence of cuts. *Partly replaced* by [majorities](decisions/majorities.md): the shares of 72% and 40%, and two sides that both save.
 - [worst-baseline](decisions/worst-baseline.md): judging a census by the worst case. *Partly replaced* by [majorities](decisions/majorities.md): the shares of 72% and 40%.
 - [standing](decisions/standing.md): the first census. *Partly replaced* by [cuts](decisions/cuts.md): all but the sampling.
+- [dated-gaps](decisions/dated-gaps.md): a lasting mark, with a date, for a range that may lack posts.
 - [old-disks](decisions/old-disks.md): telling three old disks from three restarts.
 - [repair](decisions/repair.md): what repair sends, and in what order.
 - [standbys](decisions/standbys.md): warm copies, or copies on demand.
 
-Also: [moved-or-restored](decisions/moved-or-restored.md), [snapshots-nobody-can-notice](decisions/snapshots-nobody-can-notice.md), [second-network](decisions/second-network.md), [restoring](decisions/restoring.md), [census-cost](decisions/census-cost.md), [blackouts](decisions/blackouts.md), [nights](decisions/nights.md), [slow-disks](decisions/slow-disks.md), [rare-stalls](decisions/rare-stalls.md).
+Also: [mark-by-inode](decisions/mark-by-inode.md), [failing-a-stop](decisions/failing-a-stop.md), [quorum-of-two-machines](decisions/quorum-of-two-machines.md), [moved-or-restored](decisions/moved-or-restored.md), [snapshots-nobody-can-notice](decisions/snapshots-nobody-can-notice.md), [second-network](decisions/second-network.md), [restoring](decisions/restoring.md), [census-cost](decisions/census-cost.md), [blackouts](decisions/blackouts.md), [nights](decisions/nights.md), [slow-disks](decisions/slow-disks.md), [rare-stalls](decisions/rare-stalls.md).
 
 ## Hostile peers
 
 - [lying-contacts](decisions/lying-contacts.md): two lying contacts, and three hostile replicas. *Partly replaced* by [bug-two-lying-contacts](bugs/hostile-peers/two-lying-contacts.md) and [signed-pages](decisions/signed-pages.md): two contacts' word for a replica, and checks of disputed relays.
+- [hearing-holders](decisions/hearing-holders.md): how long a read waits for an honest holder, and what that costs.
+- [four-votes](decisions/four-votes.md): the same for hot pages.
 - [false-routes](decisions/false-routes.md): a post that was saved on five strangers.
 - [serving](decisions/serving.md): replicas that will not serve.
 - [seals](decisions/seals.md): why three replicas sign a hand-over.
 - [hostile-voters](decisions/hostile-voters.md): why ranges among liars stopped saving, and the votes that count now.
 - [mixes-of-liars](decisions/mixes-of-liars.md): what different liars achieve together.
 
-Also: [false-accusers](decisions/false-accusers.md), [local-refutations](decisions/local-refutations.md).
+Also: [no-read-backs](decisions/no-read-backs.md), [false-accusers](decisions/false-accusers.md), [local-refutations](decisions/local-refutations.md).
 
 ## Routing, transport and disk
 
@@ -86,6 +96,8 @@ Measurements of earlier code: [process](measurements/process.md), [cheaper-calls
 ## Apps and imports
 
 - [gateways](decisions/gateways.md): serving browsers that cannot be peers.
+- [local-api-run-key](decisions/local-api-run-key.md): a local API that gives nothing to whoever takes its port.
+- [what-a-gateway-keeps](decisions/what-a-gateway-keeps.md): less trust in a gateway, and less state in it.
 - [imports](decisions/imports.md): what an import may publish. *Partly replaced* by [bug-import-unknown-fields](bugs/imports/import-unknown-fields.md): the rule for unknown fields.
 
 Also: [exports](decisions/exports.md).
@@ -95,12 +107,14 @@ Also: [exports](decisions/exports.md).
 - [what-the-fixes-cost](measurements/what-the-fixes-cost.md): storms against the fourth release.
 - [climbing-to-full-size](measurements/climbing-to-full-size.md): each run on many machines, with its question and its answer.
 - [earlier-figures](replaced/earlier-figures.md): runs that no longer describe the product. *Replaced* by [performance](../docs/verify/performance.md).
+- [lab-tail](decisions/lab-tail.md): the slowest searches of a full network, on one machine.
+- [causes-of-the-tail](measurements/causes-of-the-tail.md): what those wait for.
 - [lab-steps](decisions/lab-steps.md): a slowed clock that follows the load.
 - [lab-clock](decisions/lab-clock.md): slowing Go's clock. *Partly replaced* by [lab-steps](decisions/lab-steps.md): the fixed factor and the timetable.
 - [lab-cold](decisions/lab-cold.md): what a small run hides.
 - [independent-matcher](decisions/independent-matcher.md): checking answers without the peer's code.
 
-Also: [lab-links](decisions/lab-links.md), [lab-scale](decisions/lab-scale.md), [lab-full-size](decisions/lab-full-size.md), [lab-replay](decisions/lab-replay.md), [tests-that-replay](decisions/tests-that-replay.md), [known-bugs-that-can-fail](decisions/known-bugs-that-can-fail.md), [cut-schedules](decisions/cut-schedules.md).
+Also: [leads](measurements/leads.md), [tests-put-back](measurements/tests-put-back.md), [lab-links](decisions/lab-links.md), [lab-scale](decisions/lab-scale.md), [lab-full-size](decisions/lab-full-size.md), [lab-replay](decisions/lab-replay.md), [tests-that-replay](decisions/tests-that-replay.md), [known-bugs-that-can-fail](decisions/known-bugs-that-can-fail.md), [cut-schedules](decisions/cut-schedules.md).
 Measurements of earlier code: [scale](measurements/scale.md), [bugs-found-by-the-lab](measurements/bugs-found-by-the-lab.md).
 
 ## Bugs
