@@ -25,7 +25,7 @@ func TestKnownBugAHotTagIsFlaggedAmongStallsAndNaps(t *testing.T) {
 	knownbug.InOneOf(t, 12, func(t *testing.T) error {
 		return flagsUpTo(t, 25, judge(t, "flare", "seed=3", "peers=150", "upload=300", "for=14s", "load=0.05",
 			"surges=#b01 1s 14s 150 10", "stalls=5%", "sleepers=15%", "nightfall=on",
-			"full-tables=off", "data=0", "warmup=10s", "settle=1s"))
+			"full-tables=off", "data=0", "warmup=10s", "settle=1s", "suggestions=off"))
 	})
 }
 
@@ -33,7 +33,7 @@ func TestKnownBugAHotTagIsFlaggedAmongStallsAndNaps(t *testing.T) {
 func TestKnownBugACrowdWithLanesIsFlaggedAmongStallsAndNaps(t *testing.T) {
 	knownbug.InOneOf(t, 10, func(t *testing.T) error {
 		return flagsUpTo(t, 10, judge(t, "crowd", "seed=1", "peers=60", "for=8s", "surges=#b01 1s 8s 60 45",
-			"full-tables=off", "warmup=5s", "settle=1s"))
+			"full-tables=off", "warmup=5s", "settle=1s", "suggestions=off"))
 	})
 }
 
