@@ -39,6 +39,10 @@ type versions struct {
 	call     uint64
 	probedAt time.Duration
 
+	// foreign is the last peer that was found to be of another network.
+	foreign   netip.AddrPort
+	foreignAt time.Duration
+
 	met   *VersionError
 	metAt time.Duration
 
@@ -90,8 +94,12 @@ func (e *Endpoint) noteUnreadCall(from netip.AddrPort, size int) {
 }
 
 // probeCaller follows up a call that could not be read, with no more than its size has earned.
+// Probes are few, so a caller that has just answered one leaves the next to another.
 func (e *Endpoint) probeCaller(from netip.AddrPort, size int) {
-	if amplification*size >= wireBytes(helloBytes, from) {
+	e.mu.Lock()
+	known := from == e.versions.foreign && e.now()-e.versions.foreignAt < versionMemory
+	e.mu.Unlock()
+	if !known && amplification*size >= wireBytes(helloBytes, from) {
 		if hello := e.probe(from); hello != nil {
 			e.sendHello(hello, from)
 		}
@@ -101,6 +109,9 @@ func (e *Endpoint) probeCaller(from netip.AddrPort, size int) {
 // noteNetwork learns from the welcome that answers a probe.
 func (e *Endpoint) noteNetwork(welcome packet, from netip.AddrPort) {
 	if e.onOtherNetwork != nil && !bytes.Contains(welcome.body, e.greeting) {
+		e.mu.Lock()
+		e.versions.foreign, e.versions.foreignAt = from, e.now()
+		e.mu.Unlock()
 		e.onOtherNetwork(from)
 	}
 }
