@@ -39,6 +39,7 @@ It tells the members that have joined already. Each heeds only the peer that it 
 
 **Measured,** in virtual time with four old members, the mark came 11 s after the founding, and after 28 or 80 s if the founder had been down for 20 minutes. The 11 s are mostly the 5 s between a founder's hellos to callers.
 Newcomers that come sooner answer with no flag until then.
+One caller could take two hellos in a row, and the mark then came too late for the test of newcomers at 3 of 24 seeds. Now the caller that has just answered is passed over, and 60 of 60 pass.
 
 **Cost.** A stranger with two sockets, who knows a founder's address in its first ten minutes, makes its operators accept a loss that never was. So does founding anew at the address of a network that still runs.
 
