@@ -34,8 +34,13 @@ We asked for the p50 within a tenth, and each p99 and the bytes within a quarter
 | People | 0.41% | 0.23% |
 | The hot tag | 0.26% | 0.06% |
 
-**Words are too harsh.** Their 130 or so lanes, 256 gates and all contacts share 1,700 awake members, where at full size one member in 17 holds a lane.
+**Words are too harsh** on 4,000 peers, which is what those three seeds had. Their 130 or so lanes, 256 gates and all contacts share 1,700 awake members, where at full size one member in 17 holds a lane.
 Even words with 3 posts a second had 4% of their answers flagged, against 0.3% in the part for rare words, so we take it that their holders were swamped by other terms.
+
+One run of 12,000 peers tested that, with seed 1, 15 s and the fifth release's peer. It took 97 core-minutes, and its live heap was 21 GB. A peer sent 137 kbit/s, against about 100 at full size.
+No word beyond rank 512 had a flag, and words that took two rounds or more fell to 2.4%. But seed 1 was also the kindest on 4,000, so this does not show how much the size gains. We chose 10,000 to stay within 64 GB.
+
+In that run `#repost`, of ranks 257 to 512, had lanes and gave a third of the slow searches. It was in every seed, since each span's middle word was taken. Those of the lighter strata are now drawn from the seed.
 
 **The tag is too kind,** at 324 ms against 466. These are guesses. A reader here searches four times as often as at full size and has a tenth of the contacts, so it nearly always has the rumour, and knows which relays are away.
 The first seconds also hit the home with a tenth of the crowd. A run with `crowd=100%` would test the last.
@@ -43,4 +48,4 @@ The first seconds also hit the home with a tenth of the crowd. A run with `crowd
 **People are too kind,** at 656 ms against 1,091, which is near the 606 of 100,000 peers. Merging 16 names takes a quarter off the commonest, and three seeds have only three of the 16 initials.
 At full size a few of those holders are also contacts or lanes of busy words. Neither was tested.
 
-Not done: five seeds, and the check that it finds 51235a6d worse.
+Not done: `words` at its chosen size, five seeds, and the check that it finds 51235a6d worse.

@@ -2,7 +2,7 @@
 
 **Question.** The run of 400,000 left three figures unexplained: the hot tag's p99 of 466 ms, people's 1,091, and rare words' 345 against 222 in the calm.
 These are the first answers of [the benchmark](../../docs/verify/tail.md), with the fifth release's peer. It [understates all three](../decisions/lab-tail.md#against-the-run-of-400000), so they are causes, and may not be all.
-Tables pool three seeds. Counts of single searches are from the calls in `searches.jsonl`, of one more run with seed 1.
+Tables pool three seeds, with two of `words` in its small form. Counts of single searches are from the calls in `searches.jsonl`, of one more run with seed 1.
 
 ## All searches
 
@@ -17,6 +17,7 @@ Tables pool three seeds. Counts of single searches are from the calls in `search
 
 Further rounds of lookups are two thirds of it. The worst words are not the commonest, most of whose searches are served by relays. Those of ranks 129 to 256 have 20 to 40 posts a second and few searches.
 They have lanes and no relays, so 85% of their searches take a second round, and their median is 290 ms.
+A home gets lanes at such rates only if it is short of upload. On 12,000 peers those two words had none, and took 148 / 360 ms, while a rarer one did. Several words with lanes took 320 to 350 ms at the median there.
 
 ## Suggestions
 

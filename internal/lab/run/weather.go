@@ -61,7 +61,8 @@ func (r *runner) naps(p *fleet.Peer) {
 		if naps[0].To > r.resumed {
 			r.recordFault(history.Nap, r.now(), naps[0].To, "from the start", p)
 		}
-		if !r.until(naps[0].To) {
+		// Every nap ends with the traffic. Starting so many peers is dear, and only an audit needs them.
+		if !r.until(naps[0].To) || !r.Settings.Audit && naps[0].To >= r.Settings.For {
 			return
 		}
 		p.Boot()

@@ -83,13 +83,19 @@ func stratumName(stratum int) string {
 	return fmt.Sprintf("ranks %d to %d", from+1, to)
 }
 
-// chooseWords takes the middle one of each equal span of a stratum.
+// chooseWords draws one from each equal span of a stratum, so that no odd word is in every seed. A stratum's only
+// word is its middle one, since those decide what a run costs.
 func (s *wordSampler) chooseWords() {
 	v := s.vocabulary
 	for i, stratum := range strata {
 		from, to := ranksOf(i)
 		for n := range stratum.words {
-			if rank := from + (to-from-1)*(2*n+1)/(2*stratum.words); rank < len(v.ranked) {
+			within := 0.5
+			if stratum.words > 1 {
+				within = s.r.Float64()
+			}
+			rank := from + int(float64(to-from-1)*(float64(n)+within)/float64(stratum.words))
+			if rank < len(v.ranked) {
 				word := v.ranked[rank]
 				s.byWord[word] = len(s.sampled)
 				s.sampled = append(s.sampled, &sampledWord{word: word, stratum: i, chance: min(lift*v.share(word), 0.9)})
