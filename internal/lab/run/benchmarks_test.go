@@ -49,7 +49,7 @@ func TestEachPartOfTheTailIsCheckedAndWeighed(t *testing.T) {
 	var searches []report.SampledSearch
 	for _, part := range scenario.Parts {
 		record := mustPass(t, small(t, "tail-"+part, "peers=40", "nat=0%", "hostile=0%", "stalls=0%", "sleepers=0%",
-			"full-peers=2000", "full-past=100000", "long-list=500", "warmup=3s", "for=6s", "load=4"))
+			"full-peers=2000", "full-past=100000", "long-list=500", "warmup=3s", "for=6s", "load=4", "suggestions=off"))
 		searches = append(searches, report.New(record).SampledSearches()...)
 	}
 	rows := report.PoolTail(searches).Rows()
@@ -57,7 +57,7 @@ func TestEachPartOfTheTailIsCheckedAndWeighed(t *testing.T) {
 		t.Fatalf("some class is missing: %+v", rows)
 	}
 	for _, row := range rows {
-		if row.P50 < 50 || row.P50 > 400 || row.Kilobytes < 5 || row.OneRound < 0.3 {
+		if row.P50 < 50 || row.P50 > 400 || row.Kilobytes < 5 || row.OneRound < 0.7 {
 			t.Errorf("%+v", row)
 		}
 	}
