@@ -32,9 +32,26 @@ func TestKnownBugAHotTagIsFlaggedAmongStallsAndNaps(t *testing.T) {
 // The lab's crowd, scaled down: a search a second for each peer, and just enough posts for lanes.
 func TestKnownBugACrowdWithLanesIsFlaggedAmongStallsAndNaps(t *testing.T) {
 	knownbug.InOneOf(t, 10, func(t *testing.T) error {
-		return flagsUpTo(t, 10, judge(t, "crowd", "seed=1", "peers=60", "for=8s", "surges=#b01 1s 8s 60 45",
-			"full-tables=off", "warmup=5s", "settle=1s"))
+		return flagsUpTo(t, 10, judgeSmallCrowd(t, "suggestions=off"))
 	})
+}
+
+// A new tag's first searches find nothing, and each then searches again, while its home is swamped.
+func TestKnownBugSuggestionsSwampANewTag(t *testing.T) {
+	knownbug.InOneOf(t, 3, func(t *testing.T) error {
+		r := judgeSmallCrowd(t, "suggestions=on")
+		expectOnlyLateWrites(t, r)
+		if 100*r.Answers.Partial > 15*r.Answers.Timed {
+			return fmt.Errorf("%d of %d answers are flagged", r.Answers.Partial, r.Answers.Timed)
+		}
+		return nil
+	})
+}
+
+func judgeSmallCrowd(t *testing.T, setting string) *report.Report {
+	t.Helper()
+	return judge(t, "crowd", "seed=1", "peers=60", "for=8s", "surges=#b01 1s 8s 60 45",
+		"full-tables=off", "warmup=5s", "settle=1s", setting)
 }
 
 // flagsUpTo is overOnePercentFlagged, and fails the test on a wrong answer or over so many percent of flags.
