@@ -2,7 +2,9 @@ package cuts_test
 
 import (
 	"errors"
-	"slices"
+	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,79 +12,6 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
-
-// markALoss loses the only post of "beacon" with three replicas, and waits until the range is marked.
-// It returns the other peers in ring order.
-func markALoss(c *Calendar) (others []*Peer, lost api.Receipt) {
-	ranked := c.RankedAt("beacon")
-	three, others := ranked[2:5], slices.Concat(ranked[:2], ranked[5:])
-	heal := c.Part(three, others[:4])
-	lost = c.Save(three[0], api.Draft{Text: "beacon"})
-	c.KillAll(three)
-	heal()
-	time.Sleep(3 * time.Minute)
-	passADay(c)
-	expectGap(c, others[7], beacons, api.GapLost, lost)
-	return others, lost
-}
-
-func hidesTheLoss(c *Calendar, reader *Peer) error {
-	if c.WrongAnswers(reader, []string{"beacon"}, 1) > 0 {
-		return errors.New("a whole answer lacks the lost post")
-	}
-	return nil
-}
-
-func TestKnownBugAnOrThatJustFillsItsPageHidesALoss(t *testing.T) {
-	OverDays(t, 14, 0, func(t *testing.T, c *Calendar) {
-		others, lost := markALoss(c)
-		c.Save(others[5], api.Draft{Text: "beacon"})
-		c.Save(others[5], api.Draft{Text: "ferry"})
-		time.Sleep(Due)
-		expectGap(c, others[6], api.Request{Query: "beacon OR ferry", Limit: 3}, api.GapLost, lost)
-		knownbug.Always(t, func() error {
-			answer := Must(others[6].Search(c.Ctx, api.Request{Query: "beacon OR ferry", Limit: 2}))
-			if !answer.Partial && answer.Next == nil {
-				return errors.New("a whole last page lacks the lost post")
-			}
-			return nil
-		})
-	})
-}
-
-// The stand-ins never hear of the first loss. Their own mark is later, and misses only those who return.
-func TestKnownBugALossThatIsFoundErasesAnEarlierOne(t *testing.T) {
-	Long(t)
-	OverDays(t, 24, 0, func(t *testing.T, c *Calendar) {
-		others, _ := markALoss(c)
-		holders := others[:7]
-		c.KillAll(holders)
-		time.Sleep(3 * time.Minute)
-		passADay(c)
-		for _, p := range holders {
-			c.Start(p)
-			time.Sleep(time.Minute)
-		}
-		knownbug.Always(t, func() error { return hidesTheLoss(c, others[7]) })
-	})
-}
-
-func TestKnownBugASnapshotThatWasNoticedEndsALossHoursLater(t *testing.T) {
-	OverDays(t, 14, 0, func(t *testing.T, c *Calendar) {
-		time.Sleep(time.Minute)
-		returner := c.RankedAt("beacon")[3]
-		snapshot := returner.Disk.Snapshot()
-		time.Sleep(time.Minute)
-		others, lost := markALoss(c)
-		returner.Disk = snapshot
-		c.Start(returner)
-		time.Sleep(4 * time.Minute)
-		expectGap(c, others[7], beacons, api.GapLost, lost)
-		c.RunFor(4 * time.Hour)
-		time.Sleep(time.Minute)
-		knownbug.Always(t, func() error { return hidesTheLoss(c, others[7]) })
-	})
-}
 
 // Only two of the range's seven holders are among those who are told.
 func TestKnownBugALossThatMostPeersAcceptStaysFlagged(t *testing.T) {
@@ -98,5 +27,40 @@ func TestKnownBugALossThatMostPeersAcceptStaysFlagged(t *testing.T) {
 		})
 		c.AcceptLoss(others)
 		expectGap(c, others[7], beacons, api.GapAccepted, lost)
+	})
+}
+
+// crowdNamesTheGap has some peers search ten times a second, and fails if a tenth of the answers name no gap.
+func crowdNamesTheGap(c *Calendar, readers []*Peer) error {
+	const each = 60
+	var unnamed atomic.Int64
+	var searches sync.WaitGroup
+	for range each {
+		for _, p := range readers {
+			searches.Go(func() {
+				answer := Must(p.Search(c.Ctx, beacons))
+				if _, kind := answer.Gap(); kind == "" {
+					unnamed.Add(1)
+				}
+			})
+			time.Sleep(100 * time.Millisecond / time.Duration(len(readers)))
+		}
+	}
+	searches.Wait()
+	if all := each * len(readers); 10*int(unnamed.Load()) > all {
+		return fmt.Errorf("%d of %d answers name no gap", unnamed.Load(), all)
+	}
+	return nil
+}
+
+func TestKnownBugAHotQuerysAnswersNameNoLoss(t *testing.T) {
+	Long(t)
+	OverDays(t, 42, 0, func(t *testing.T, c *Calendar) {
+		others, lost := markALoss(c)
+		saveBeacons(c, others[9], 3)
+		knownbug.Always(t, func() error { return crowdNamesTheGap(c, others) })
+		c.AcceptLoss(others)
+		expectGap(c, others[9], beacons, api.GapAccepted, lost)
+		knownbug.Always(t, func() error { return crowdNamesTheGap(c, others) })
 	})
 }

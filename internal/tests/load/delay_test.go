@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
@@ -34,8 +33,6 @@ func TestWritesKeepTheirPaceOnALinkThatWasAlwaysLong(t *testing.T) {
 	InWorld(t, 6, 1000, func(_ *testing.T, w *World) { Must(0, purgeOnALongerLink(w, true)) })
 }
 
-func TestKnownBugWritesCrawlAfterALinksDelayRises(t *testing.T) {
-	InWorld(t, 6, 1000, func(t *testing.T, w *World) {
-		knownbug.Always(t, func() error { return purgeOnALongerLink(w, false) })
-	})
+func TestAPurgeKeepsItsPaceAfterALinksDelayRises(t *testing.T) {
+	InWorld(t, 6, 1000, func(_ *testing.T, w *World) { Must(0, purgeOnALongerLink(w, false)) })
 }
