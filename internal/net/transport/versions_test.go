@@ -61,3 +61,21 @@ func TestPacketsThatOnlyClaimAnotherVersionEarnLittleAndProveNothing(t *testing.
 		})
 	}
 }
+
+func TestABusyCallerOfAnotherNetworkLeavesTheNextProbeToAQuietOne(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		found := make(chan netip.AddrPort, 100)
+		founder := n.start(1, Config{Greeting: []byte("new"), OnOtherNetwork: func(at netip.AddrPort) { found <- at }})
+		busy, quiet := n.start(2, Config{Greeting: []byte("old")}), n.start(3, Config{Greeting: []byte("old")})
+		for range 2 {
+			for _, caller := range []netip.AddrPort{busy.peer.Addr, quiet.peer.Addr} {
+				time.Sleep(time.Second)
+				founder.noteUnreadCall(caller, helloBytes)
+			}
+			time.Sleep(probeEvery)
+		}
+		if len(found) != 2 || <-found != busy.peer.Addr || <-found != quiet.peer.Addr {
+			t.Error("the two probes did not find both callers")
+		}
+	})
+}
