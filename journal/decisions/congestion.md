@@ -59,6 +59,20 @@ At 1a0fc355, against the commit before it unless a row says otherwise.
 | The storm on 300 peers in virtual time, three seeds of 1,350 searches: p99, ms | 366, 295, 334 | 384, 292, 308 |
 | The same: the p95 to save, s | 1.6, 0.9, 1.2 | 1.6, 0.9, 1.2 |
 
+### How much load it recovers under
+
+The loss of half on two idle cores of another machine, with more and more processes. a03f2110 ran in turn with the commit before 1a0fc355, on three seeds. The span is 35 to 50 s after the return.
+
+| Processes | Before: saved, of new posts | Flagged | After: saved | Flagged |
+|--:|--:|--:|--:|--:|
+| 38 | 269%, 161%, 301% | 0, 25%, 23% | 177%, 252%, 192% | 0, 0, 0 |
+| 46 | 5%, 13%, 9% | 75%, 68%, 75% | 173%, 133%, 160% | 0, 0, 0 |
+| 54 | 1%, 3%, 2% | 82%, 81%, 78% | 122%, 14%, 8% | 16%, 59%, 43% |
+| 62 | 1%, 0, 0 | 87%, 90%, 89% | 2%, 1%, 1% | 73%, 74%, 75% |
+
+**With 54 it mostly has not recovered by then, and with 62 never.** The runs ended there, so whether they do later is not known. Sixty-two fill the cores with no fault: the pace then already holds writes to about 60%, where the old code saved all on two seeds.
+Searches, polls and repair are not paced, and restarted peers take their base from the queue. Which of those keeps the queue was not traced.
+
 ### Two hundred processes
 
 `run faults --peers 200 --load 20 --for 2m`, with 100 posts a peer and 90 s to settle, in turn on one machine of 32 cores.
