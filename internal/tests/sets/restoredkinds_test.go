@@ -221,6 +221,10 @@ func TestAPostThatFollowsAPurgeAtOnceIsRestored(t *testing.T) {
 	inSecession(t, func(s *secession) {
 		as := s.author(s.livesFar).Name
 		s.partForADay()
+		s.RestartWith([]*Peer{s.writer}, 0, func(cfg *node.Config) { // a client may remember no member of its side
+			ClientOnly(cfg)
+			cfg.Join = []netip.AddrPort{s.side[0].Host.Addr()}
+		})
 		s.Save(s.writer, api.Draft{Text: "calm", As: as}) // so that it has found its contacts, and is online
 		go func() { _, _ = s.writer.DeletePosts(s.Ctx, api.Purge{All: true, As: as}) }()
 		time.Sleep(posting.ClockSlack * 9 / 10)
