@@ -41,9 +41,6 @@ func (a *Account) createIdentity(ctx context.Context, name, secret string) (api.
 	if err != nil {
 		return api.Identity{}, err
 	}
-	if secret != "" { // or an edit that is made offline would be held for the profile that it has already
-		a.reader.LearnProfile(signer.Key())
-	}
 	return api.Identity{Name: name, Key: signer.Key().String()}, nil
 }
 

@@ -51,12 +51,13 @@ func TestAnOfflineEditChangesOnlyItsOwnFields(t *testing.T) {
 	})
 }
 
-func TestANewDevicesOfflineEditIsNotHeldForTheProfileThatItCameTo(t *testing.T) {
+func TestANewDevicesOfflineEditIsNotHeldForAProfileThatItHasRead(t *testing.T) {
 	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
 		laptop := w.Phone()
 		key := Must(laptop.SetProfile(w.Ctx, api.ProfileDraft{Username: "heron", Bio: "old", Payload: []byte("p")})).Key
 		phone := w.LaptopOf(laptop)
 		time.Sleep(Due)
+		Must(phone.Profile(w.Ctx, key))
 		Offline(phone, true)
 		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("new")}))
 		Offline(phone, false)
@@ -187,7 +188,7 @@ func TestSavingAnOldProfileAnewDoesNotDropAPendingRename(t *testing.T) {
 		for _, device := range []*Peer{laptop, phone} {
 			Must(device.CreateIdentity(w.Ctx, api.DefaultIdentity, node.SecretOf(key.PrivateKey)))
 		}
-		time.Sleep(time.Second) // in which the phone reads the profile of the secret that it was given
+		Must(phone.Profile(w.Ctx, key.hex))
 		Offline(phone, true)
 		Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "egret"}))
 		w.Restart(laptop)
