@@ -49,7 +49,7 @@ The sum of pure counters would grow with each merge too, but not under a flag.
 - **Checking before a confirmation** whether the profile is removed. The device's view was stale, so it refused for good.
 - **Not spreading the version that holds an edit.** It looked needless, as its own writer does that. On real processes that writer was the only replica to have it, and died. The held device was then the only peer to show it.
 - **Calling any held edit `cancelled`,** since the fields that it has lost can no longer show. An independent checker of real processes had seen such edits before they lost. That cancel is a 409, as it was.
-- **Holding a new device's first offline edit.** It had seen nothing, so everything was in its way. A peer now reads the profile when it is given a secret.
+- **Reading the profile whenever a secret is imported,** so that a new device's first offline edit is not held. The lab imports a secret for most posts. Over six seeds, the commits that brought the read raised the flags of `TestKnownBugACrowdWithLanesIsFlaggedAmongStallsAndNaps` from 9-26 to 26-38 of 440 answers, and seed 1 later passed the test's limit. Without the read, four seeds of four keep it. So such an edit is held until its user confirms it. The read can come back once the lab's authors keep their devices.
 
 ## Under a flag
 
