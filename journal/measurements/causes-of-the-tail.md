@@ -26,7 +26,7 @@ No large run had them. **By themselves they put 1% of all searches over 400 ms.*
 - A third of the searches for several rare words find nothing among 150 million different posts. Those take 276 / 518 ms and 216 kB, and the others 133 / 265 and 54.
 - Searches for a new tag find nothing for nearly 3 s, until relays have its first posts. Each then searches again, just when the home and its contacts are swamped. Of 1,221 searches for the tag that took over 400 ms, 1,086 were those.
   The tag's p99 is 681 ms with suggestions, and was 324 with the earlier peer and none.
-  On 60 peers with half the upload, 79, 87 and 95 of 440 answers were flagged with suggestions. Without them one run had 59, and two under 44 (`TestKnownBugSuggestionsSwampANewTag`). No cure was tried.
+  On 60 peers with half the upload, 79, 87 and 95 of 440 answers were flagged with suggestions. Without them one run had 59, and two under 44. Those runs also read a profile for each imported secret. Without that read, three seeds of three flag at most 15% with suggestions (`TestSuggestionsDoNotSwampANewTag`). What suggestions alone cost was not measured again.
 
 ## The hot tag's relays
 

@@ -37,15 +37,12 @@ func TestKnownBugACrowdWithLanesIsFlaggedAmongStallsAndNaps(t *testing.T) {
 }
 
 // A new tag's first searches find nothing, and each then searches again, while its home is swamped.
-func TestKnownBugSuggestionsSwampANewTag(t *testing.T) {
-	knownbug.InOneOf(t, 3, func(t *testing.T) error {
-		r := judgeSmallCrowd(t, "suggestions=on")
-		expectOnlyLateWrites(t, r)
-		if 100*r.Answers.Partial > 15*r.Answers.Timed {
-			return fmt.Errorf("%d of %d answers are flagged", r.Answers.Partial, r.Answers.Timed)
-		}
-		return nil
-	})
+func TestSuggestionsDoNotSwampANewTag(t *testing.T) {
+	r := judgeSmallCrowd(t, "suggestions=on")
+	expectOnlyLateWrites(t, r)
+	if 100*r.Answers.Partial > 15*r.Answers.Timed {
+		t.Errorf("%d of %d answers are flagged", r.Answers.Partial, r.Answers.Timed)
+	}
 }
 
 func judgeSmallCrowd(t *testing.T, setting string) *report.Report {
