@@ -114,7 +114,7 @@ Also: [exports](decisions/exports.md).
 - [lab-cold](decisions/lab-cold.md): what a small run hides.
 - [independent-matcher](decisions/independent-matcher.md): checking answers without the peer's code.
 
-Also: [leads](measurements/leads.md), [tests-put-back](measurements/tests-put-back.md), [lab-links](decisions/lab-links.md), [lab-scale](decisions/lab-scale.md), [lab-full-size](decisions/lab-full-size.md), [lab-replay](decisions/lab-replay.md), [tests-that-replay](decisions/tests-that-replay.md), [known-bugs-that-can-fail](decisions/known-bugs-that-can-fail.md), [cut-schedules](decisions/cut-schedules.md).
+Also: [what-the-cures-cost](measurements/what-the-cures-cost.md), [leads](measurements/leads.md), [tests-put-back](measurements/tests-put-back.md), [lab-links](decisions/lab-links.md), [lab-scale](decisions/lab-scale.md), [lab-full-size](decisions/lab-full-size.md), [lab-replay](decisions/lab-replay.md), [tests-that-replay](decisions/tests-that-replay.md), [known-bugs-that-can-fail](decisions/known-bugs-that-can-fail.md), [cut-schedules](decisions/cut-schedules.md).
 Measurements of earlier code: [scale](measurements/scale.md), [bugs-found-by-the-lab](measurements/bugs-found-by-the-lab.md).
 
 ## Bugs
