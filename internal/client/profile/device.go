@@ -168,6 +168,12 @@ func (d Device) conflicts(e Edit) bool {
 	}).IsEmpty()
 }
 
+// StaysHeld reports whether a held edit still has a field that its user must decide on. To have confirmed an earlier
+// edit of that field is no answer, though the value that shows is then the device's own.
+func (d Device) StaysHeld(e Edit) bool {
+	return Device{Public: d.Public}.conflicts(d.Sent.Left(e))
+}
+
 // IsCarried reports whether it is too late to cancel an edit: it has gone out with a later one, or an app has signed
 // what is left of it into one.
 func (d Device) IsCarried(e Edit) bool {

@@ -213,6 +213,7 @@ func (j *job) lookForEdit() (final bool) {
 	// If the disk fails, the next look tries again.
 	if err != nil || !j.Caution.Copied {
 		_, goes := j.planEdit(d)
+		goes = goes && !d.StaysHeld(j.edit())
 		return err == nil && (!goes || j.changeCaution(func(c caution) caution { return c.overtakenBy(0) }) == nil)
 	}
 	made := left.IsEmpty()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -31,10 +30,13 @@ func TestConfirmingAnEditLeavesOneOfAnotherFieldHeld(t *testing.T) {
 	})
 }
 
-func TestKnownBugConfirmingAnEditSendsALaterHeldOneOfItsField(t *testing.T) {
+func TestConfirmingAnEditLeavesALaterOneOfItsFieldHeld(t *testing.T) {
 	withProfile(t, func(w *World, phone, laptop *Peer, key string) {
-		knownbug.Always(w.T, func() error {
-			return confirmTheFirstOfTwoHeldEdits(w, phone, laptop, key, api.ProfileChange{Bio: new("second")})
-		})
+		Must(0, confirmTheFirstOfTwoHeldEdits(w, phone, laptop, key, api.ProfileChange{Bio: new("second")}))
+		Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByProfile)[0].ID))
+		time.Sleep(time.Minute)
+		if bio := Must(w.Peers[0].Profile(w.Ctx, key)).Results[0].Bio; bio != "second" {
+			w.T.Errorf("once the second is confirmed too, the bio is %q", bio)
+		}
 	})
 }
