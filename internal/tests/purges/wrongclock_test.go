@@ -87,9 +87,10 @@ func TestAnEditByAFastClockUndoesNoLaterOne(t *testing.T) {
 					}
 					Offline(phone, false)
 					held := w.ExpectHeld(phone, slices.Repeat([]api.Hold{api.ByProfile}, c.held)...)
-					if w.ExpectProfile(key, c.want); c.held > 0 {
-						// The first replaces the whole profile, so nothing is in the way of the others.
-						Must(phone.Confirm(w.Ctx, held[0].ID))
+					w.ExpectProfile(key, c.want)
+					for i, edit := range held {
+						w.ExpectHeld(phone, slices.Repeat([]api.Hold{api.ByProfile}, c.held-i)...)
+						Must(phone.Confirm(w.Ctx, edit.ID))
 					}
 					w.Drain(phone)
 					w.ExpectProfile(key, "egret/Great/wades/")
