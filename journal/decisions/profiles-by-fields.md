@@ -49,6 +49,7 @@ The sum of pure counters would grow with each merge too, but not under a flag.
 - **Checking before a confirmation** whether the profile is removed. The device's view was stale, so it refused for good.
 - **Not spreading the version that holds an edit.** It looked needless, as its own writer does that. On real processes that writer was the only replica to have it, and died. The held device was then the only peer to show it.
 - **Calling any held edit `cancelled`,** since the fields that it has lost can no longer show. An independent checker of real processes had seen such edits before they lost. That cancel is a 409, as it was.
+- **Letting a held edit go once its field has the device's own value.** Confirming the first of two held edits then published the second unasked. A held edit now waits until the user answers or its field shows its value. The price is a question for each.
 - **Reading the profile whenever a secret is imported,** so that a new device's first offline edit is not held. The lab imports a secret for most posts. Over six seeds, the commits that brought the read raised the flags of `TestKnownBugACrowdWithLanesIsFlaggedAmongStallsAndNaps` from 9-26 to 26-38 of 440 answers, and seed 1 later passed the test's limit. Without the read, four seeds of four keep it. So such an edit is held until its user confirms it. The read can come back once the lab's authors keep their devices.
 
 ## Under a flag
@@ -57,7 +58,12 @@ A change is now saved while its author's shard is flagged, since a version that 
 
 The wait had a second purpose. A rename that only the missing replicas know of would stay found under its name. But a rename is also left in the shards of the name that it replaced, and the next writer goes there. So under a flag it follows what those show, from name to name.
 That fails if the device knows no version at all, or if those shards have lost the rename too. The old wait ended after a day with the same fault, and it now comes at once. To wait in that case would hold every new user's first profile for as long as the flag lasts.
-Expected to fail: `TestKnownBugANameThatItsAuthorsShardHasLostStaysFound`.
+
+The lost name's shard then has the only evidence, and its holders get the same packets whether or not there was a rename. So somebody must ask the author's shard.
+A reader that asked for each result would add a round and 20 lookups to every search for people, against a fault that takes the loss of all seven holders and of the device.
+Instead a name's first replica looks up each of its profiles once a day, at a time that follows from the key, in the pass that already clears leftovers. That is about 120 lookups a day for a member at full size (computed, at ten shards a profile).
+A pass makes one lookup in 20 s, so a shard of over 4,000 profiles takes longer than the day; the shard of the exact username is seldom that large.
+Without it the name stayed in 8 of 8 seeds, and with it in none. The day itself is expected to fail: `TestKnownBugANameThatItsAuthorsShardHasLostIsFoundForADay`.
 
 ## Cost
 

@@ -13,29 +13,33 @@ import (
 
 // A rename leaves the whole new profile in the shards of the old names, and only the device that made it knows of these
 // leftovers. So that a removal from any device erases them, their first replica looks up the present version now and then.
+// It looks up every other profile under a name once a day: the author's shard may have lost that version, and then no
+// rename learns of the name.
 // So does the first replica of a child of an author's shard with the author's recalls, which lie elsewhere.
 
 const (
 	// Each step is followed by leftoverPause. It looks up one record at most, and reads up to leftoverStep entries.
 	leftoverPause = 20 * time.Second
 	leftoverStep  = 512
+	namesEvery    = 24 * time.Hour
 )
 
 // leftoverPass is one walk through the store.
 type leftoverPass struct {
 	*Replica
 	next shard.Key
+	// The pass looks up the names whose time of day has come after since, and by until.
+	since, until time.Time
 	// present are the versions that it has looked up, or nil where it found none.
 	present map[posting.Key]*posting.Record
 }
 
 func (r *Replica) refreshLeftovers() {
-	for pass := (*leftoverPass)(nil); async.Sleep(r.ctx, leftoverPause); {
-		if pass == nil {
-			pass = &leftoverPass{Replica: r, present: map[posting.Key]*posting.Record{}}
-		}
-		if !pass.step() {
-			pass = nil
+	pass := leftoverPass{until: r.Clock.Now()}
+	for more := false; async.Sleep(r.ctx, leftoverPause); more = pass.step() {
+		if !more {
+			pass = leftoverPass{Replica: r, since: pass.until, until: r.Clock.Now()}
+			pass.present = map[posting.Key]*posting.Record{}
 		}
 	}
 }
@@ -79,7 +83,7 @@ func (p *leftoverPass) read() (leftovers []shard.Entry, more bool) {
 				at, id := shard.SplitKey(key)
 				s, content := p.table.Load().at(at), shard.Value(value).Shard(at).Content()
 				isOurs := id.Compare(shard.Top()) < 0 && s != nil && s.Named.Rank(p.self) == 0
-				if e, err := shard.Decode(key, bytes.Clone(value)); isOurs && err == nil && isLeftover(&e) {
+				if e, err := shard.Decode(key, bytes.Clone(value)); isOurs && err == nil && p.isDue(&e) {
 					leftovers = append(leftovers, e)
 				}
 				if !isOurs || content != shard.People {
@@ -98,7 +102,11 @@ func (p *leftoverPass) read() (leftovers []shard.Entry, more bool) {
 	return leftovers, more
 }
 
-func isLeftover(e *shard.Entry) bool {
-	return isInAuthorsChild(e) ||
-		e.Record != nil && e.Shard.Content() == shard.People && !e.Record.IsRemoval() && !e.IsAtOwnTerm()
+func (p *leftoverPass) isDue(e *shard.Entry) bool {
+	if e.Record == nil || e.Shard.Content() != shard.People || e.Record.IsRemoval() {
+		return isInAuthorsChild(e)
+	}
+	offset := time.Duration(e.Record.ID.Order() % uint64(namesEvery)) // by the key, which spreads the lookups
+	isItsTime := p.until.Add(offset).Truncate(namesEvery).After(p.since.Add(offset))
+	return !e.IsAtOwnTerm() || isItsTime && !e.IsAtAuthor()
 }

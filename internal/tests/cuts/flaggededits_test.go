@@ -60,9 +60,10 @@ func TestARenameIsSavedWhileItsAuthorsRangeIsInDoubt(t *testing.T) {
 }
 
 // renameAfterALoss has the author's shard lose a laptop's rename from heron to stork, and say that it may lack records.
-// Another device then renames the profile to egret. It reports whether stork is still found after that is saved.
-func renameAfterALoss(t *testing.T, knowsHeron bool) (isFound bool) {
+// Another device then renames the profile to egret. It reports whether stork is still found some time after that.
+func renameAfterALoss(t *testing.T, knowsHeron bool, later time.Duration) (isFound bool) {
 	InWorld(t, 0, 100, func(_ *testing.T, w *World) {
+		c := &Calendar{World: w}
 		var flagged atomic.Pointer[shard.Shard]
 		w.InterceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
 			answer, err := next()
@@ -75,7 +76,7 @@ func renameAfterALoss(t *testing.T, knowsHeron bool) (isFound bool) {
 		})
 		var stores []store.Store
 		tune := w.Tune
-		w.Tune = func(cfg *node.Config) { tune(cfg); stores = append(stores, cfg.Store) }
+		w.Tune = func(cfg *node.Config) { tune(cfg); c.SetClock(cfg); stores = append(stores, cfg.Store) }
 		w.Grow(6)
 		laptop := w.Phone()
 		phone := w.LaptopOf(laptop)
@@ -84,7 +85,7 @@ func renameAfterALoss(t *testing.T, knowsHeron bool) (isFound bool) {
 			Must(phone.Profile(w.Ctx, key.String()))
 		}
 		Must(laptop.SetProfile(w.Ctx, api.ProfileDraft{Username: "stork"}))
-		time.Sleep(Due)
+		time.Sleep(10 * time.Minute) // or a holder's duty may write the rename again
 		w.Kill(laptop)
 		home := shard.Author(key, shard.People)
 		at := shard.KeyAt(home.Home, posting.ID(key))
@@ -94,21 +95,30 @@ func renameAfterALoss(t *testing.T, knowsHeron bool) (isFound bool) {
 		flagged.Store(&home)
 		Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "egret"}))
 		w.Drain(phone)
-		time.Sleep(Due)
+		if time.Sleep(Due); later > 0 {
+			c.RunFor(later)
+			time.Sleep(3 * time.Minute)
+		}
 		isFound = finds(w, w.Phone(), "stork")
 	})
 	return isFound
 }
 
 func TestARenameClearsANameThatOnlyTheShardsOfAnEarlierOneKnowOf(t *testing.T) {
-	if renameAfterALoss(t, true) {
+	if renameAfterALoss(t, true, 0) {
 		t.Error("the name that the author's shard has lost is still found")
 	}
 }
 
-func TestKnownBugANameThatItsAuthorsShardHasLostStaysFound(t *testing.T) {
+func TestANameThatItsAuthorsShardHasLostIsClearedWithinADay(t *testing.T) {
+	if renameAfterALoss(t, false, 24*time.Hour) {
+		t.Error("the name that the author's shard has lost is still found")
+	}
+}
+
+func TestKnownBugANameThatItsAuthorsShardHasLostIsFoundForADay(t *testing.T) {
 	knownbug.Always(t, func() error {
-		if renameAfterALoss(t, false) {
+		if renameAfterALoss(t, false, 0) {
 			return errors.New("a former name finds an old profile")
 		}
 		return nil
