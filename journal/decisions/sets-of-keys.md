@@ -85,7 +85,13 @@ An app that composes its own parts must change: they count for nothing after a w
 ## What is left
 
 A pending withdrawal ends what another device publishes before it arrives. A peer with the secret then deletes those records, but an app's stay readable until its next change: `TestKnownBugAnAppsPendingWithdrawalLeavesLaterRecordsReadable`.
-Dropping the withdrawal in that case was rejected. It cannot tell a later publishing from an earlier one that was pending too, so a list could outlive its withdrawal for followers as well. Only replicas that applied epochs themselves could close this.
+Dropping the withdrawal in that case was rejected. It cannot tell a later publishing from an earlier one that was pending too, so a list could outlive its withdrawal for followers as well. Only replicas that applied epochs themselves could close this, and they have no tombstone to put in such a record's place:
+
+| Option | Result |
+|---|---|
+| Holders erase void records (35 lines) | Built, and failed. An erased record looks like a lost one, so a delete that crosses the withdrawal finds no post and stays pending for good. Both property tests of lists failed so. Without those deletes, one replica with an old disk shows the keys again. |
+| The id names the set and its epoch, as it names a purge's epoch | Not built. With 20 more of that field's 40 bits in use, a withdrawal would delete about one ordinary post in 250,000 (computed). |
+| A tombstone that follows from the withdrawal and the record's labels | Not built. An id hashes labels and keys together, so the proof would have to show the keys. It takes another hash for set records, and a draft has one id in every release. |
 
 **Tests.** `TestCrossingChangesLoseNoKeyAndBringNoneBack` runs the pure rules. Of its 60 seeds, 57 fail if entries get fresh ids, 42 if a pack goes before its entries are saved, and 20 if readers ignore epochs.
 `TestCrossingChangesOfAListLoseNoKeyAndLeakNone` runs two devices and an app on two more, through cuts, restarts and wrong clocks.
