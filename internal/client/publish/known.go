@@ -46,3 +46,8 @@ func (j *job) noteKnown(w store.Writer) error {
 	next := known{Carded: cmp.Or(j.known.Carded, j.Verifier.Now().Unix()), Gate: j.known.Gate}
 	return store.PutCBOR(w, store.Meta, knownKey(j.subject.Author), next)
 }
+
+// PrepareKnown writes the note that an author's post at that time would have left. The lab's devices start with it.
+func PrepareKnown(w store.Writer, author posting.Key, posted time.Time, gate lease.Set) error {
+	return store.PutCBOR(w, store.Meta, knownKey(author), known{Carded: posted.Unix(), Gate: gate})
+}
