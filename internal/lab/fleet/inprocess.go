@@ -22,6 +22,7 @@ type inProcess struct {
 	peer   *Peer
 	starts int
 	node   *node.Node
+	store  store.Store
 	// misbehaving is closed when a hostile peer's own goroutine has ended.
 	misbehaving chan struct{}
 }
@@ -34,7 +35,8 @@ func (d *inProcess) start(ctx context.Context, join []netip.AddrPort) (Client, e
 	}
 	conn := p.Host.Listen()
 	config := d.config(join, conn)
-	config.Store = gatedStore{opened, conn}
+	d.store = gatedStore{opened, conn}
+	config.Store = d.store
 	d.starts++
 
 	captive := Captive{Peer: p.Index, Behaviour: p.Behaviour, Conn: conn, Config: &config}

@@ -65,6 +65,8 @@ type Peer struct {
 type Session struct {
 	Client     Client
 	Generation int
+	// Store is the peer's, if it runs in the lab's process.
+	Store store.Store
 	// Identities remembers, for the lab's clients, which authors the peer holds.
 	Identities sync.Map
 }
@@ -238,6 +240,9 @@ func (p *Peer) setSession(client Client) {
 	p.session, p.backAt = nil, time.Now()
 	if client != nil {
 		p.session = &Session{Client: client, Generation: p.generation}
+		if d, ok := p.device.(*inProcess); ok {
+			p.session.Store = d.store
+		}
 	}
 }
 

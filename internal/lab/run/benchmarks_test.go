@@ -113,3 +113,14 @@ func TestPhonesAreJudgedByTheirLinks(t *testing.T) {
 	mustJudge(t, mustPass(t, s), "on ordinary links, one word", "first search after it opens", "round trip of 700 ms",
 		"on slow links", string(history.QuietWatch), string(history.AuthorsWatch), string(history.BurstDelay))
 }
+
+func TestAPostFromAnAuthorsOwnDeviceIsCheaper(t *testing.T) {
+	t.Parallel()
+	calls := func(setting string) report.Number {
+		s := small(t, "calm", "peers=30", "for=10s", "idle=0s", "data=20", "load=10", "cold=on", "audit-searches=1", setting)
+		return report.New(mustPass(t, s)).Ledger.Post.Calls
+	}
+	if own, fresh := calls("own-devices=on"), calls("own-devices=off"); own >= fresh {
+		t.Errorf("a post takes %.0f calls from its author's own device, and %.0f from a new one", own, fresh)
+	}
+}

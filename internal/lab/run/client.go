@@ -119,6 +119,7 @@ func (c client) count(partial bool) {
 func (c client) publish(due time.Duration, author int, draft api.Draft) history.Publish {
 	c.written.Add(1)
 	entry := history.Publish{Author: c.keyOf(author), Text: draft.Text}
+	due += c.becomeOwnDevice(author)
 	entry.Op = c.call(due, func(ctx context.Context, s *fleet.Session) (err error) {
 		if draft.As, err = c.identity(ctx, s, author); err != nil {
 			return err

@@ -90,6 +90,7 @@ type runner struct {
 	pacer *pace.Pacer // nil in real and in virtual time
 	// first is the prepared network, if a blackout needs it.
 	first *preload.Network
+	awake preload.Awake
 	// ring and hot are what the samples of duties and levels refer to.
 	ring history.Ring
 	hot  history.Event

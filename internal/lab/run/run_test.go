@@ -58,7 +58,9 @@ func mustPass(t *testing.T, s scenario.Settings) *history.Record {
 func small(t *testing.T, name string, assignments ...string) scenario.Settings {
 	t.Helper()
 	s, err := scenario.Load(name)
-	for _, assignment := range append([]string{"mode=virtual", "peers=20", "for=30s", "audit-searches=20"}, assignments...) {
+	// The tests' limits were set for the harsher workload, in which nearly every post has a new device.
+	usual := []string{"mode=virtual", "peers=20", "for=30s", "audit-searches=20", "own-devices=off"}
+	for _, assignment := range append(usual, assignments...) {
 		err = errors.Join(err, s.Assign(assignment))
 	}
 	if err != nil {

@@ -73,7 +73,7 @@ func (r *runner) prepare() error {
 	net.Shrunken = s.Shrunken
 	r.placeHostile(net.From)
 	r.watchInsides(net)
-	if s.Blackout > 0 {
+	if r.awake = net.Awake(); s.Blackout > 0 {
 		r.first = net
 	}
 	peers := r.fleet.Select(func(p *fleet.Peer) bool { return p.Joins == 0 })

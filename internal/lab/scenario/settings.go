@@ -89,6 +89,7 @@ type Settings struct {
 	Followed             int
 	Import               int
 	Burst, Suggestions   bool
+	OwnDevices           bool
 
 	Ladder int
 	Pairs  float64
@@ -180,6 +181,8 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(count{&s.Import}, "import", "backdated posts published through the API during the traffic; 5% are deleted")
 	f.Var(count{&s.Words}, "words", "if not 0, the only traffic is searches of this many words")
 	f.Var(toggle{&s.Suggestions}, "suggestions", "an empty answer waits for suggestions, as it does in the API by default")
+	f.Var(toggle{&s.OwnDevices}, "own-devices",
+		"an author with past posts writes as from the device that sent them; otherwise nearly every post has a new one")
 	f.Var(toggle{&s.Burst}, "burst", "one author publishes three times the rate at once")
 
 	f.Var(share{&s.Either, 1}, "either", "share of ordinary searches that join words with OR")
