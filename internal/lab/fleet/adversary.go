@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"net/netip"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/base/network"
 	"github.com/murmur-search/murmur/internal/net/transport"
@@ -32,6 +33,8 @@ type Captive struct {
 	Config *node.Config
 	// Conn sends raw packets from the peer's address.
 	Conn transport.PacketConn
+	// KeyTime is what the proof of work for a new identity would take. The lab's networks ask for none, to save time.
+	KeyTime time.Duration
 	// Key and Rules are filled in while the peer starts, before it serves a request.
 	Key   ed25519.PrivateKey
 	Rules network.Rules

@@ -40,6 +40,7 @@ func (d *inProcess) start(ctx context.Context, join []netip.AddrPort) (Client, e
 	d.starts++
 
 	captive := Captive{Peer: p.Index, Behaviour: p.Behaviour, Conn: conn, Config: &config}
+	captive.KeyTime = p.fleet.config.Plan.Settings.KeyTime
 	var misbehave Misbehaviour
 	if p.Behaviour != "" {
 		misbehave = p.fleet.config.Adversary.Corrupt(&captive)

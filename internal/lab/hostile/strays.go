@@ -20,7 +20,7 @@ import (
 const (
 	// strayName is like no name that the lab searches for.
 	strayName = "9qxj7"
-	// strayPause fills a shard of people within the traffic of one storm.
+	// strayPause fills a shard of people within the traffic of one storm, if keys are free.
 	strayPause = 25 * time.Millisecond
 )
 
@@ -70,7 +70,7 @@ func fillWithProfiles(dumps ...dump) []trick {
 		to, ok := oneOf(a, dumps)(ctx, a)
 		var writes sync.WaitGroup
 		defer writes.Wait()
-		for n := 0; ok && n < shard.SmallCapacity*9/8 && async.Sleep(ctx, strayPause); n++ {
+		for n := 0; ok && n < shard.SmallCapacity*9/8 && async.Sleep(ctx, max(strayPause, a.captive.KeyTime)); n++ {
 			writes.Go(func() {
 				if stranger, err := a.underNewIdentity(ctx); err == nil {
 					stranger.plantStray(ctx, to, must(stranger.signer.Profile(1, strayName, "", "")))

@@ -124,3 +124,15 @@ func TestAPostFromAnAuthorsOwnDeviceIsCheaper(t *testing.T) {
 		t.Errorf("a post takes %.0f calls from its author's own device, and %.0f from a new one", own, fresh)
 	}
 }
+
+func TestFloodersWorkForTheirIdentities(t *testing.T) {
+	t.Parallel()
+	calls := func(setting string) report.Number {
+		s := small(t, "storm", "peers=30", "nat=0%", "hostile=20%", "sleepers=0%", "stalls=0%", "data=2", "load=10",
+			"warmup=8s", "for=8s", "audit=off", setting)
+		return report.New(mustPass(t, s)).Ledger.Hostile.Calls
+	}
+	if dear, free := calls("key-time=120ms"), calls("key-time=0s"); dear >= free {
+		t.Errorf("hostile peers cause %.1f calls with keys that take work, and %.1f with free ones", dear, free)
+	}
+}

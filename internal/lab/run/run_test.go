@@ -58,8 +58,8 @@ func mustPass(t *testing.T, s scenario.Settings) *history.Record {
 func small(t *testing.T, name string, assignments ...string) scenario.Settings {
 	t.Helper()
 	s, err := scenario.Load(name)
-	// The tests' limits were set for the harsher workload, in which nearly every post has a new device.
-	usual := []string{"mode=virtual", "peers=20", "for=30s", "audit-searches=20", "own-devices=off"}
+	// The tests' limits were set for the harsher workload, with a new device for each post, and free keys.
+	usual := []string{"mode=virtual", "peers=20", "for=30s", "audit-searches=20", "own-devices=off", "key-time=0s"}
 	for _, assignment := range append(usual, assignments...) {
 		err = errors.Join(err, s.Assign(assignment))
 	}

@@ -77,7 +77,7 @@ type Settings struct {
 	NAT, Stalls, Sleepers, Churn, Hostile float64
 	Event                                 string
 	Data                                  int
-	NATMemory                             time.Duration
+	NATMemory, KeyTime                    time.Duration
 	Nightfall                             bool
 
 	LeadIn               time.Duration
@@ -167,6 +167,7 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(toggle{&s.Nightfall}, "nightfall", "all start awake, and the sleepers drop off within the warm-up")
 	f.Var(share{&s.Churn, 100}, "churn", "share of peers that leave silently each hour; as many join")
 	f.Var(share{&s.Hostile, 0.9}, "hostile", "share of hostile peers, split evenly among the behaviours")
+	f.Var(span{&s.KeyTime}, "key-time", "how long a hostile peer works for each new identity; 0s makes them free")
 	f.Var(choice{&s.Event, []string{NoEvent, StormEvent, DoublingEvent, AbsoluteEvent, UntidyEvents}}, "event",
 		"none; storm (40% of searches, 30% of posts); doubling (storm, then twice that); absolute (12,000 and 1,500 a second); untidy")
 	f.Var(count{&s.Data}, "data", "posts a peer, spread over the past year and loaded beforehand")
