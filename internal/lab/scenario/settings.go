@@ -77,7 +77,7 @@ type Settings struct {
 	NAT, Stalls, Sleepers, Churn, Hostile float64
 	Event                                 string
 	Data                                  int
-	NATMemory                             time.Duration
+	NATMemory, KeyTime                    time.Duration
 	Nightfall                             bool
 
 	LeadIn               time.Duration
@@ -89,6 +89,7 @@ type Settings struct {
 	Followed             int
 	Import               int
 	Burst, Suggestions   bool
+	OwnDevices           bool
 
 	Ladder int
 	Pairs  float64
@@ -166,6 +167,7 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(toggle{&s.Nightfall}, "nightfall", "all start awake, and the sleepers drop off within the warm-up")
 	f.Var(share{&s.Churn, 100}, "churn", "share of peers that leave silently each hour; as many join")
 	f.Var(share{&s.Hostile, 0.9}, "hostile", "share of hostile peers, split evenly among the behaviours")
+	f.Var(span{&s.KeyTime}, "key-time", "how long a hostile peer works for each new identity; 0s makes them free")
 	f.Var(choice{&s.Event, []string{NoEvent, StormEvent, DoublingEvent, AbsoluteEvent, UntidyEvents}}, "event",
 		"none; storm (40% of searches, 30% of posts); doubling (storm, then twice that); absolute (12,000 and 1,500 a second); untidy")
 	f.Var(count{&s.Data}, "data", "posts a peer, spread over the past year and loaded beforehand")
@@ -180,6 +182,8 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(count{&s.Import}, "import", "backdated posts published through the API during the traffic; 5% are deleted")
 	f.Var(count{&s.Words}, "words", "if not 0, the only traffic is searches of this many words")
 	f.Var(toggle{&s.Suggestions}, "suggestions", "an empty answer waits for suggestions, as it does in the API by default")
+	f.Var(toggle{&s.OwnDevices}, "own-devices",
+		"an author with past posts writes as from the device that sent them; otherwise nearly every post has a new one")
 	f.Var(toggle{&s.Burst}, "burst", "one author publishes three times the rate at once")
 
 	f.Var(share{&s.Either, 1}, "either", "share of ordinary searches that join words with OR")
