@@ -30,6 +30,8 @@ type Page struct {
 	// Matches has every result from Floor up that was saved by AsOf, or if Cut, those that rank before its last.
 	Floor posting.ID
 	Cut   bool
+	// Gap is what it may lack all the same.
+	Gap wire.Gap
 	// AsOf is by this device's clock, and Cast by the network's.
 	AsOf, Cast time.Time
 }
@@ -118,6 +120,7 @@ func (r Receipt) Signed(p Page, reply *wire.Page, holders lease.Set) (Page, bool
 		return p, false
 	}
 	p.Ballot, p.Floor, p.Cut, p.Cast, p.AsOf = reply.Ballot, outcome.Floor, outcome.Cut, outcome.Cast, r.Now.Add(-age)
+	p.Gap = outcome.Gap
 	p.Responders, p.Bare = outcome.Voters[:min(len(outcome.Voters), ring.Replicas)], len(outcome.Voters) < vote.Conclusive
 
 	results := slices.DeleteFunc(outcome.Results, func(ref wire.Ref) bool { return ref.Order() > r.Read.High.Order() })

@@ -21,13 +21,15 @@ var gapKinds = [wire.GapKinds]api.GapKind{
 	wire.GapAccepted: api.GapAccepted, wire.GapLost: api.GapLost, wire.GapUnreachable: api.GapUnreachable,
 }
 
-// gapOf returns a page's gap. A date beyond any that an honest replica gives says no more than that one.
-func (g *gather) gapOf(p rankedPage) wire.Gap {
-	if p.Body.Gap.Kind == wire.NoGap {
+func (g *gather) gapOf(p rankedPage) wire.Gap { return g.plausible(p.Body.Gap) }
+
+// plausible bounds a gap. A date beyond any that an honest replica gives says no more than that one.
+func (g *gather) plausible(gap wire.Gap) wire.Gap {
+	if gap.Kind == wire.NoGap {
 		return wire.Gap{}
 	}
 	latest := g.networkNow().Add(2 * lease.Overhang).Unix()
-	return wire.Gap{Until: min(max(p.Body.Gap.Until, 1), latest), Kind: min(p.Body.Gap.Kind, wire.GapUnreachable)}
+	return wire.Gap{Until: min(max(gap.Until, 1), latest), Kind: min(gap.Kind, wire.GapUnreachable)}
 }
 
 // leastGap returns the pages that are confirmed by themselves with the mildest and earliest gap, and that gap.

@@ -30,7 +30,7 @@ type Commission struct {
 // Report is the outcome of a commission.
 type Report struct {
 	hot.Page
-	// Sure says that the page is complete as far as it goes, and Finished that this is enough.
+	// Sure says that the page is complete as far as it goes, but for its gap, and Finished that this is enough.
 	Sure, Finished bool
 }
 
@@ -52,14 +52,14 @@ func (r *Reader) Commissioned(ctx context.Context, order Commission) Report {
 	}
 
 	page := hot.PageOf(order.Matcher, c.undisputed(p, c.floor), c.responders)
-	page.Floor, page.Cut, page.AsOf = c.floor, !p.horizon.IsZero(), c.asOf
+	page.Floor, page.Cut, page.Gap, page.AsOf = c.floor, !p.horizon.IsZero(), c.gap, c.asOf
 	if len(page.Matches) > order.Depth {
 		if page.Matches, page.Cut = page.Matches[:order.Depth], order.Matcher.Ranks(); !page.Cut {
 			page.Floor = page.Matches[order.Depth-1].ID
 		}
 	}
 	page.Tombstones = p.versions(page.Floor, func(v version) bool { return v.Kind == posting.Tombstone })
-	return Report{Page: page, Sure: !c.doubtful && c.gap.Kind != wire.GapLost, Finished: c.finished}
+	return Report{Page: page, Sure: !c.doubtful || c.awaitsGap(), Finished: c.finished}
 }
 
 // Verified returns what a relay has sent, of which some records were held already, with its votes not yet counted.

@@ -115,7 +115,7 @@ func (g *gather) fromRelay() (got gathered, ok bool) {
 		g.pool.addPage(page)
 		g.servedBy = a.From
 		got = gathered{relayed: true, floor: page.Floor, responders: page.Responders, asOf: page.AsOf}
-		got.confirmed, got.doubtful = page.Matches, verdict == unchecked
+		got.confirmed, got.doubtful, got.gap = page.Matches, verdict == unchecked, g.plausible(page.Gap)
 		if len(page.Ballot.Votes) > 0 {
 			voted := wire.Page{Listed: hot.RefsTo(page.Matches), Floor: page.Floor, Unmarked: wire.Orders{End: math.MaxUint64}}
 			got.unmarked = []unmarkedPage{g.unmarked(&voted)}

@@ -28,6 +28,8 @@ type Outcome struct {
 	Results wire.Refs
 	Floor   posting.ID
 	Cut     bool
+	// Gap is what they may lack all the same.
+	Gap wire.Gap
 	// Cast is when the oldest vote was. Both are network times.
 	Cast, AsOf time.Time
 	Voters     []peerid.ID
@@ -52,7 +54,10 @@ func Count(b wire.Ballot, content shard.Content, holders lease.Set) (Outcome, bo
 		return Outcome{}, false
 	}
 	o, end := commonGround(b)
-	needed := neededOf(b)
+	needed, agreed := neededOf(b), false
+	if o.Gap, agreed = gapOf(b); !agreed {
+		return Outcome{}, false
+	}
 	for i, ref := range b.Candidates[:end] {
 		if ref.Order() < o.Floor.Order() {
 			continue
@@ -86,6 +91,19 @@ func commonGround(b wire.Ballot) (o Outcome, end int) {
 		end--
 	}
 	return o, end
+}
+
+// gapOf returns the mildest and earliest gap that enough votes stay within, so it is as hard to hide as a post.
+// agreed is false if under a quorum name it. Two liars could otherwise flag a query, where other votes would do.
+func gapOf(b wire.Ballot) (gap wire.Gap, agreed bool) {
+	kinds, dates := make([]wire.GapKind, len(b.Votes)), make([]int64, len(b.Votes))
+	for i, v := range b.Votes {
+		kinds[i], dates[i] = v.Gap.Kind, v.Gap.Until
+	}
+	slices.Sort(kinds)
+	slices.Sort(dates)
+	gap = wire.Gap{Kind: kinds[neededOf(b)-1], Until: dates[neededOf(b)-1]}
+	return gap, kinds[len(kinds)-ring.Quorum] >= gap.Kind
 }
 
 func neededOf(b wire.Ballot) int { return min(len(b.Votes), Conclusive) }

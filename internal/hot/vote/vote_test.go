@@ -150,3 +150,29 @@ func TestAListThatIsCutSaysNothingOfWhatRanksAfterIt(t *testing.T) {
 		t.Errorf("it proves %d results (cut: %t)", len(o.Results), o.Cut)
 	}
 }
+
+func TestAGapIsNeitherHiddenNorInventedByAFewVotes(t *testing.T) {
+	lost := wire.Gap{Until: noon.Unix(), Kind: wire.GapLost}
+	for _, c := range []struct {
+		votes, naming int
+		want          wire.Gap
+		counts        bool
+	}{
+		{Most, 1, wire.Gap{}, true},
+		{Most, 2, wire.Gap{}, false},
+		{Most, 3, lost, true},
+		{Conclusive, 1, wire.Gap{}, false},
+		{Conclusive, Conclusive, lost, true},
+	} {
+		b := ballotOf(nil, make([]wire.Refs, c.votes)...)
+		for i := range c.naming {
+			b.Votes[i].Gap = lost
+		}
+		if o, ok := Count(b, shard.Posts, holders); ok != c.counts || o.Gap != c.want {
+			t.Errorf("%d of %d votes name a gap, which gives %v, %t", c.naming, c.votes, o.Gap, ok)
+		}
+		if storm.IsGenuine(b) {
+			t.Error("a vote does not sign its gap")
+		}
+	}
+}

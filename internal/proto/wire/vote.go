@@ -24,6 +24,8 @@ type Vote struct {
 	// The list has every result from Floor up, or if it is Cut, those that rank before its last.
 	Floor posting.ID
 	Cut   bool
+	// Gap is what the list may lack all the same.
+	Gap Gap
 	// CastMS is the network's time in Unix milliseconds, and AgeMS how long before that the list was sure to be complete.
 	CastMS    int64
 	AgeMS     uint32

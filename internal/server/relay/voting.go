@@ -58,7 +58,7 @@ func (r *Relay) searchAndVote(t *topic, held []*posting.Record) *relayPage {
 	if report.Sure {
 		report.Cast = r.Verifier.Now().Add(min(r.Overlay.ClockLag(), 0)) // or a fast clock would make it last longer
 		v := wire.Vote{
-			Floor: report.Floor, Cut: report.Cut,
+			Floor: report.Floor, Cut: report.Cut, Gap: report.Gap,
 			CastMS: report.Cast.UnixMilli(), AgeMS: uint32(hot.Age(report.AsOf).Milliseconds()),
 		}
 		query := vote.Query{Network: r.Verifier.Network, Home: t.home, Filter: t.filter}
