@@ -59,6 +59,8 @@ type scan struct {
 	// hints, if set, is what contacts have said about the query's terms, and lanes are those that a relay has had notice of.
 	hints *hints
 	lanes []shard.Handover
+	// width is a guess at the term's. So many lanes are read beside the home, and a wrong guess costs a round trip.
+	width uint8
 	// relays lets the first page come from relays. If some are given, only those are asked.
 	relays bool
 	given  []peerid.Peer

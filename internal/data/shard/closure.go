@@ -9,8 +9,5 @@ func Closure(from uint64) Handover { return Handover{Range: RangeAt(from, 64), L
 // IsClosure reports whether the hand-over is a Closure.
 func (h Handover) IsClosure() bool { return h.LaneBits == closing }
 
-// IsLane reports whether a home's hand-over leads straight to s, as one of several.
-func (s Shard) IsLane() bool { return s.LaneBits > 0 && s.Range.Depth == LaneDepth && s.Tie.Words == 0 }
-
 // Lanes returns the hand-over that leads to a lane.
 func (s Shard) Lanes() Handover { return Handover{Range: s.Range, LaneBits: s.LaneBits} }

@@ -38,13 +38,13 @@ func Top() posting.ID { return posting.LastAt(math.MaxUint64 - 1) }
 func HandoverID(h Handover) posting.ID {
 	id := posting.FirstAt(math.MaxUint64)
 	binary.BigEndian.PutUint64(id[8:], h.Range.Last())
-	id[16], id[17] = h.Range.Depth, h.LaneBits
+	id[16], id[17], id[18] = h.Range.Depth, h.LaneBits, h.Width
 	return id
 }
 
 // HandoverOf undoes HandoverID, and reports false for the ID of a record.
 func HandoverOf(id posting.ID) (Handover, bool) {
-	h := Handover{Range: RangeAt(binary.BigEndian.Uint64(id[8:]), id[16]), LaneBits: id[17]}
+	h := Handover{Range: RangeAt(binary.BigEndian.Uint64(id[8:]), id[16]), Width: id[18], LaneBits: id[17]}
 	return h, id.Order() == math.MaxUint64
 }
 

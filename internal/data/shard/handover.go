@@ -48,13 +48,13 @@ func (r Range) Overlaps(first, last uint64) bool { return r.Start <= last && fir
 
 func (r Range) valid() bool { return r.Depth <= 64 && r == RangeAt(r.Start, r.Depth) }
 
-func laneOf(order uint64, bits uint8) uint8 { return uint8(order >> sliceBits & (1<<bits - 1)) }
-
 // Handover is the grow-only fact that a shard's records in a range may be found in other shards:
-// one, or 2^LaneBits of them. Readers read those as well, so no hand-over can hide a record.
+// one child, or some lanes. Readers read those as well, so no hand-over can hide a record.
 type Handover struct {
-	_        struct{} `cbor:",toarray"`
-	Range    Range
+	_     struct{} `cbor:",toarray"`
+	Range Range
+	Width uint8
+	// LaneBits is set only in what earlier releases stored: see turns.go.
 	LaneBits uint8
 }
 
@@ -63,14 +63,14 @@ const LongestChain = 2 + 64*idWords
 
 // Allows reports whether s could make this hand-over. Each goes deeper, so chains of them end.
 func (s Shard) Allows(h Handover) bool {
-	if h.IsClosure() {
-		return s.IsLane() && h.Range.Depth == 64 && s.Range.Contains(h.Range.Start)
-	}
-	if h.LaneBits > 0 && (!s.IsHome() || s.Content() != Posts || h.Range.Depth != LaneDepth || h.LaneBits > MaxLaneBits) {
+	_, within := s.divided()
+	if s.Content() == Claims || !h.Range.valid() || h.Range.Depth <= within.Depth || !within.Contains(h.Range.Start) {
 		return false
 	}
-	_, within := s.divided()
-	return s.Content() != Claims && h.Range.valid() && h.Range.Depth > within.Depth && within.Contains(h.Range.Start)
+	if h.LaneBits > 0 {
+		return s.allowsTurns(h)
+	}
+	return h.Width == 0 || s.takesLanes() && h.Range.Depth == EpochDepth && h.Width <= MaxWidth
 }
 
 // Child returns the shard to which s hands the records of this order.
@@ -80,7 +80,9 @@ func (s Shard) Child(h Handover, order uint64) Shard {
 	}
 	s.Tie, _ = s.divided()
 	s.Range = h.Range
-	if h.LaneBits > 0 {
+	if h.Width > 0 {
+		s.Lane = laneFor(order, h.Width)
+	} else if h.LaneBits > 0 {
 		s.LaneBits, s.Lane = h.LaneBits, laneOf(order, h.LaneBits)
 	}
 	return s
@@ -91,9 +93,9 @@ func (s Shard) Children(h Handover) []Shard {
 	if h.IsClosure() {
 		return nil
 	}
-	children := make([]Shard, 1<<h.LaneBits)
-	for lane := range children {
-		children[lane] = s.Child(h, uint64(lane)<<sliceBits)
+	children := slices.Repeat([]Shard{s.Child(h, 0)}, max(h.Lanes(), 1))
+	for i := range h.Lanes() {
+		children[i].Lane = uint8(i) + min(h.Width, 1) // those that take turns count from 0
 	}
 	return children
 }
@@ -111,7 +113,7 @@ func Covering(handovers []Handover, order uint64) []Handover {
 		if a.Range.Depth != b.Range.Depth {
 			return int(a.Range.Depth) - int(b.Range.Depth)
 		}
-		return int(b.LaneBits) - int(a.LaneBits)
+		return b.Lanes() - a.Lanes()
 	})
 	return covering
 }

@@ -30,7 +30,7 @@ type Shard struct {
 	Home ring.Position `cbor:"1,keyasint,omitzero"`
 	// Range is the whole of time in a home shard.
 	Range Range `cbor:"2,keyasint,omitzero"`
-	// The shard holds one of 2^LaneBits lanes of its range.
+	// Lane is the number of a lane, from 1 up. Those that earlier releases made have LaneBits: see turns.go.
 	LaneBits uint8 `cbor:"3,keyasint,omitzero"`
 	Lane     uint8 `cbor:"4,keyasint,omitzero"`
 	// Tie is zero unless the shard is a part of one microsecond.
@@ -103,8 +103,11 @@ func (s Shard) IsHome() bool { return s == Shard{Home: s.Home} }
 
 // Valid reports whether some chain of hand-overs could lead to s.
 func (s Shard) Valid() bool {
-	return s.Range.valid() && s.LaneBits <= MaxLaneBits && int(s.Lane) < 1<<s.LaneBits &&
-		(s.LaneBits == 0 || s.times().Depth >= LaneDepth) && s.Tie.valid() && (s.Tie.Words == 0 || s.Range.Depth > 0)
+	validLane := s.Lane == 0 || s.Lane <= MaxWidth && s.times().Depth >= EpochDepth
+	if s.LaneBits > 0 {
+		validLane = s.LaneBits <= MaxLaneBits && int(s.Lane) < 1<<s.LaneBits && s.times().Depth >= LaneDepth
+	}
+	return validLane && s.Range.valid() && s.Tie.valid() && (s.Tie.Words == 0 || s.Range.Depth > 0)
 }
 
 // Position is the shard's place on the ring.
@@ -130,7 +133,7 @@ func (s Shard) bounds() (low, high posting.ID) {
 
 // Spans reports whether some IDs that begin with this word belong in the shard.
 func (s Shard) Spans(order uint64) bool {
-	return s.times().Contains(order) && laneOf(order, s.LaneBits) == s.Lane
+	return s.times().Contains(order) && s.turnsSinceOwn(order) == 0
 }
 
 // Holds reports whether an ID belongs in the shard.
@@ -146,7 +149,7 @@ func (s Shard) Newest(limit posting.ID) (posting.ID, bool) {
 		id = limit
 	}
 	order := id.Order()
-	if behind := uint64(laneOf(order, s.LaneBits)-s.Lane) & (1<<s.LaneBits - 1); behind > 0 {
+	if behind := s.turnsSinceOwn(order); behind > 0 {
 		if order>>sliceBits < behind {
 			return posting.ID{}, false
 		}
