@@ -42,6 +42,8 @@ type purger struct {
 	texts []string
 	muted map[*Peer][]string
 	keys  map[string]fate
+	// edits is set if the devices also edit the profile.
+	edits *editing
 }
 
 func oneOf[T any](choices ...T) T { return choices[rand.IntN(len(choices))] }
@@ -177,6 +179,8 @@ func (m *purger) settle() {
 				switch {
 				case write.Held == api.ByPurge && (post == nil || post.fate == gone):
 					m.cancel(device, write)
+				case write.Held == api.ByProfile:
+					m.edits.answer(device, write)
 				case write.Held == api.ByOffline:
 					m.notePurge(either) // it takes the later posts too
 					_, _ = device.Confirm(m.Ctx, write.ID)
@@ -229,19 +233,50 @@ func (m *purger) expectFates() {
 	}
 }
 
+func newPurger(w *World) *purger {
+	phone := w.Phone()
+	secret := strings.TrimPrefix(Must(phone.Secret(w.Ctx, "")), "murmur1-")
+	return &purger{
+		World: w, devices: []*Peer{phone, w.LaptopOf(phone), w.LaptopOf(phone)},
+		secret: ed25519.NewKeyFromSeed(Must(base64.RawURLEncoding.DecodeString(secret))[:ed25519.SeedSize]),
+		posts:  map[string]*fatedPost{}, muted: map[*Peer][]string{}, keys: map[string]fate{},
+	}
+}
+
 func TestPurgesAndListsOfMutesStayTrueOnThreeDevicesAndByAKeyOfOnesOwn(t *testing.T) {
 	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
-		phone := w.Phone()
-		secret := strings.TrimPrefix(Must(phone.Secret(w.Ctx, "")), "murmur1-")
-		m := &purger{
-			World: w, devices: []*Peer{phone, w.LaptopOf(phone), w.LaptopOf(phone)},
-			secret: ed25519.NewKeyFromSeed(Must(base64.RawURLEncoding.DecodeString(secret))[:ed25519.SeedSize]),
-			posts:  map[string]*fatedPost{}, muted: map[*Peer][]string{}, keys: map[string]fate{},
-		}
+		m := newPurger(w)
 		for step := range 60 {
 			if m.act(step); step%12 == 11 {
 				m.settle()
 				m.expectFates()
+			}
+		}
+	})
+}
+
+func TestEditsAmongPurgesDeletesAndMutesEndAlikeWithNothingLost(t *testing.T) {
+	InWorld(t, 6, 1000, func(_ *testing.T, w *World) {
+		m := newPurger(w)
+		e := &editing{World: w, rng: rand.New(rand.NewPCG(rand.Uint64(), 0)), peers: m.devices}
+		e.signsAs = func(p *Peer) api.Peer { return oneOf[api.Peer](p, p, Must(api.WithSigner(p, m.secret))) }
+		e.key, m.edits = Must(m.devices[0].SetProfile(w.Ctx, api.ProfileDraft{Username: "heron"})).Key, e
+		shown := [3]string{"heron"}
+		for step := range 48 {
+			if step%2 == 0 {
+				e.cross(fmt.Sprint(step))
+			}
+			if m.act(step); step%12 == 11 {
+				m.settle()
+				for _, device := range m.devices { // each must be able to read in 2 s
+					device.Host.SetLink(simnet.Link{Delay: 10 * time.Millisecond})
+				}
+				e.settle()
+				m.expectFates()
+				before := shown
+				shown = e.expectAlike()
+				e.expectNothingLost(before, shown)
+				e.edits = nil
 			}
 		}
 	})

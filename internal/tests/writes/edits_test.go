@@ -66,6 +66,21 @@ func TestANewDevicesOfflineEditIsNotHeldForAProfileThatItHasRead(t *testing.T) {
 	})
 }
 
+func TestANewDevicesOfflineEditOfAnUnreadProfileIsHeldUntilConfirmed(t *testing.T) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+		laptop := w.Phone()
+		key := Must(laptop.SetProfile(w.Ctx, api.ProfileDraft{Username: "heron", Bio: "old"})).Key
+		phone := w.LaptopOf(laptop)
+		Offline(phone, true)
+		Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "egret", Bio: "new"}))
+		Offline(phone, false)
+		held := w.ExpectHeld(phone, api.ByProfile)
+		w.ExpectProfile(key, "heron//old/")
+		Must(phone.Confirm(w.Ctx, held[0].ID))
+		w.ExpectProfile(key, "egret//new/")
+	})
+}
+
 func TestAnEditTakesNothingFromOneThatWasCancelled(t *testing.T) {
 	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
 		phone := w.Phone()
