@@ -61,7 +61,7 @@ func TestALargeUpgradedNetworkDeniesNoPostWhoseCardIsOwed(t *testing.T) {
 // The card's replicas were never of the first release, as if they had joined since the upgrade.
 func TestNewcomersToAnUpgradedNetworkDenyNoPostWhoseCardIsOwed(t *testing.T) {
 	simulate(t, 24, func(w *world) {
-		w.check(w.fetchWhileCardIsOwed(func(author posting.Key) []*device { return honestOf(w.replicas(shard.Author(author, shard.Posts))) }))
+		w.check(w.fetchWhileCardIsOwed(func(posting.Key) []*device { return honestOf(w.members) }))
 		if must(w.reader.Post(w.ctx, posting.FirstAt(1).String())).Partial {
 			w.Error("an unknown id is still flagged a minute after the last card")
 		}
