@@ -1,5 +1,7 @@
 # Stored posts gain the terms that came later
 
+The loans stand. The flags, and the notes that went with copies, were replaced by [one barrier](migration-barrier.md).
+
 **Problem.** `obrien` missed a first-release "O'Brien" [unless its own peer was upgraded](../bugs/searches/old-posts-lack-spellings.md), and `#web3` [could not be made to find](../bugs/searches/hashtag-with-decimal.md) `#web3.0`. Both answers claimed to be whole.
 Somebody other than the author must put a post into a further shard, without bringing a deleted one back and without a way round the rate.
 

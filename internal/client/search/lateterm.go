@@ -20,10 +20,8 @@ func (s *scan) checkLateTerm(ctx context.Context, c coverage) (disputed []*posti
 		return nil
 	}
 	due := posting.OrderAt(s.Verifier.Now().Add(-hot.NotYetDue))
-	isScanned := func(t shard.Term) bool { return t.Shard == s.home }
 	suspects := slices.DeleteFunc(s.pool.results(c.lowestShown(s.pool)), func(r *posting.Record) bool {
-		return r.ID.Order() > due || slices.Contains(c.confirmed, r) ||
-			!slices.ContainsFunc(shard.LateTermsOf(r), isScanned)
+		return r.ID.Order() > due || slices.Contains(c.confirmed, r) || !shard.IsLateTermOf(r, s.home.Home)
 	})
 	var looks sync.WaitGroup
 	found, sure := make([]*posting.Record, len(suspects)), make([]bool, len(suspects))

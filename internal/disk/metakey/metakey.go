@@ -62,16 +62,17 @@ const (
 	Unshown = "replica/unshown"
 	// Begun has the Unix time of each run's first stamp.
 	Begun = "replica/begun"
-	// OthersCards is "owed" from the upgrade until the others' cards are saved, and empty afterwards.
-	// A later peer has none unless it learns of that wait.
+	// OthersCards is "owed" where the fifth release was waiting for the others' cards.
 	OthersCards = "cards/others"
 	// Cards is about the cards for posts that the first release left in a store.
 	Cards         = "cards"
 	SignersPrefix = "signers/"
-	// LatePrefix comes before the key of each post that may lack late terms.
-	// LateTermsNoted says that those which an earlier release stored here have been listed so.
+	// LatePrefix comes before the key of each post that may lack late terms, and LateCopyPrefix before that of each
+	// copy under a late term that may have been deleted.
 	LatePrefix     = "late/"
-	LateTermsNoted = "replica/late-noted"
+	LateCopyPrefix = "late-copy/"
+	// Migration is absent from the first four releases' stores, "owed" during the migration, and empty afterwards.
+	Migration = "replica/late-noted"
 )
 
 // A member's writes and searches. A key that ends in a slash is a prefix.

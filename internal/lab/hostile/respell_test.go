@@ -14,14 +14,14 @@ import (
 	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/disk/metakey"
 	"github.com/murmur-search/murmur/internal/disk/store"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // plantFirstRelease stores posts under the terms that the first release gave them. No peer has their receipts.
 // The last few are deleted.
 func (w *world) plantFirstRelease(kept, deleted int) (posts []*posting.Record) {
-	signer := posting.Signer{Network: w.rules.ID(), Secret: w.writer.Key}
+	signer := w.writersKey().AsBeforeFormatFour()
 	terms := append(shard.Words([]string{"o", "brien", "#web3.0", "web3.0"}), shard.From(w.writer.author(), shard.Posts))
 	for i := range kept + deleted {
 		record := must(signer.Post(time.Now().Add(-time.Duration(i+1)*time.Hour), "O'Brien #web3.0"))
@@ -107,7 +107,7 @@ func TestAnOldPostGainsItsLateTermsWhereItsAuthorsShardHasSplit(t *testing.T) {
 		w.rules.Period = time.Minute
 		w.plantFirstRelease(0, 0)
 		child, date := w.splitWritersShard()
-		post := must(w.writersKey().Post(date, "O'Brien #web3.0"))
+		post := must(w.writersKey().AsBeforeFormatFour().Post(date, "O'Brien #web3.0"))
 		for _, in := range []shard.Shard{child, shard.Word("o").Shard, shard.Word("brien").Shard} {
 			w.plantOnHolders(shard.Entry{Shard: in, Record: post})
 		}
@@ -300,20 +300,28 @@ func TestThreeReplicasShowNoDeletedPostUnderALateTerm(t *testing.T) {
 	}
 }
 
-// A copied post shows only its signature, so the honest holders come to list it too.
-func TestKnownBugOneReplicaSpreadsADeletedPostUnderALateTerm(t *testing.T) {
-	simulate(t, 12, func(w *world) {
-		deleted := shard.Entry{Shard: shard.Word("obrien").Shard, Record: w.plantFirstRelease(0, 1)[0]}
-		w.forgetUpgrade()
-		wares := func(*agent, ring.Arc) []wire.Stocked { return []wire.Stocked{stocked(deleted)} }
-		w.corrupt(w.replicas(deleted.Shard)[:1], peddle(wares))
-		w.start()
-		time.Sleep(time.Minute)
-		knownbug.Always(w.T, func() error {
-			if found, partial := w.search(w.reader, "obrien"); len(found) > 0 && !partial {
-				return fmt.Errorf("a whole answer has %v", found)
-			}
-			return nil
+// A copied post shows only its signature, so the honest holders would come to list it too.
+func TestOneReplicaCannotSpreadADeletedPostUnderALateTerm(t *testing.T) {
+	for name, unreadable := range map[string]time.Duration{"at once": 0, "while the author is unread": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 24, func(w *world) {
+				deleted := shard.Entry{Shard: shard.Word("obrien").Shard, Record: w.plantFirstRelease(0, 1)[0]}
+				w.forgetUpgrade()
+				wares := func(*agent, ring.Arc) []wire.Stocked { return []wire.Stocked{stocked(deleted)} }
+				w.corrupt(w.replicas(deleted.Shard)[:1], peddle(wares))
+				ends := time.Now().Add(unreadable)
+				w.corrupt(w.from(w.writersShard().Home)[:7], shun(transport.ErrBusy, func(c anyCall) bool {
+					return time.Now().Before(ends) && c.request.(wire.Request[wire.Read]).Body.Shard == w.writersShard()
+				}, wire.ReadMethod.Code))
+				w.start()
+				for range 40 {
+					if found, partial := w.search(w.reader, "obrien"); len(found) > 0 && !partial {
+						w.Fatalf("a whole answer has %v", found)
+					}
+					time.Sleep(2 * time.Second)
+				}
+				w.expectFlagUntilFound("obrien", 0, time.Second)
+			})
 		})
-	})
+	}
 }

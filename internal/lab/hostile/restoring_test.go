@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/metakey"
@@ -159,12 +162,12 @@ func TestAWordIsFlaggedWhileOldPostsGainItAsALateTerm(t *testing.T) {
 		if found, partial := w.search(w.reader, "obrien"); !partial {
 			w.Fatalf("a whole answer has %d of %d posts", len(found), len(posts))
 		}
-		w.expectFlagUntilFound("brien", len(posts), time.Second)
+		w.expectFlagUntilFound("from:"+w.writer.author().String(), len(posts), time.Second)
 		w.expectFlagUntilFound("obrien", len(posts), 8*time.Minute)
 	})
 }
 
-func TestKnownBugALateTermHasNoFlagWhileUnderThreeHoldersAreUpgraded(t *testing.T) {
+func TestALateTermIsFlaggedThoughUnderThreeHoldersWereUpgraded(t *testing.T) {
 	simulate(t, 8, func(w *world) {
 		w.rules.Rate, w.rules.Period = 4, time.Minute
 		posts := w.plantFirstRelease(8, 0)
@@ -172,13 +175,40 @@ func TestKnownBugALateTermHasNoFlagWhileUnderThreeHoldersAreUpgraded(t *testing.
 			d.upgraded = false
 		}
 		w.start()
-		time.Sleep(due)
-		knownbug.Always(w.T, func() error {
-			if found, partial := w.search(w.reader, "obrien"); !partial && len(found) < len(posts) {
-				return errors.New("a whole answer lacks posts")
-			}
-			return nil
+		w.expectFlagUntilFound("obrien", len(posts), 8*time.Minute)
+	})
+}
+
+// Two of the author's holders say all along that the migration is over, or never do.
+func TestTwoLiarsNeitherShortenNorStallTheMigration(t *testing.T) {
+	for _, said := range []ring.Position{0, math.MaxUint64} {
+		t.Run(fmt.Sprint(said), func(t *testing.T) {
+			simulate(t, 24, func(w *world) {
+				w.rules.Rate, w.rules.Period = 4, time.Minute
+				posts := w.plantFirstRelease(8, 0)
+				w.corrupt(w.replicas(w.writersShard())[:2], []trick{
+					on(wire.MigratedMethod, func(call[ring.Position, ring.Position]) (ring.Position, error) { return said, nil }),
+				})
+				w.start()
+				w.expectFlagUntilFound("obrien", len(posts), 8*time.Minute)
+			})
 		})
+	}
+}
+
+func TestALiarCannotBeginAMigration(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		from := time.Now().Add(2 * due)
+		w.corrupt(w.members[:1], []trick{on(wire.PollMethod, func(c pollCall) (wire.Polled, error) {
+			polled, err := c.honest()
+			polled.Migrating = time.Now().After(from)
+			return polled, err
+		})})
+		w.start()
+		for range 30 {
+			w.expectFlagUntilFound(word, 0, time.Second)
+			time.Sleep(time.Second)
+		}
 	})
 }
 

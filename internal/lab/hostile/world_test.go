@@ -138,7 +138,7 @@ func (w *world) start() {
 		w.check(prepared.Prepare(d.store, i))
 		if d.upgraded {
 			w.check(d.store.Update(func(tx store.Writer) error { return tx.Delete(store.Meta, []byte("cards")) }))
-			w.check(d.store.Update(func(tx store.Writer) error { return tx.Delete(store.Meta, []byte(metakey.LateTermsNoted)) }))
+			w.check(d.store.Update(func(tx store.Writer) error { return tx.Delete(store.Meta, []byte(metakey.Migration)) }))
 		}
 		conn := d.host.Listen()
 		config := node.Config{Store: d.store, Conn: conn, ClientOnly: !d.Storing, Rand: seeded(d), Verify: verify, Wall: d.wall, UploadBitsPerSecond: d.upload}

@@ -50,7 +50,7 @@ const (
 	Lost     uint8 = 39
 	Attest   uint8 = 44
 	Notice   uint8 = 45
-	Cards    uint8 = 48
+	Migrated uint8 = 48
 	Alibi    uint8 = 53
 	Presence uint8 = 54
 	Endorse  uint8 = 60
@@ -105,7 +105,7 @@ var names = [256]string{
 	Lost:     "lost",
 	Attest:   "attest",
 	Notice:   "notice",
-	Cards:    "cards",
+	Migrated: "migrated",
 	Alibi:    "alibi",
 	Presence: "presence",
 	Endorse:  "endorse",

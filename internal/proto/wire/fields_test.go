@@ -18,7 +18,7 @@ func allMessages() []any {
 	messages := []any{
 		wire.Summons{Request: cbor.RawMessage{1}}, wire.Return{}, wire.Finding{}, wire.Precedent{},
 		wire.Testimony{}, jury.Ban{}, wire.Attestation{}, wire.Notice{},
-		wire.Bring{}, wire.Brought{}, wire.CardsSaved{},
+		wire.Bring{}, wire.Brought{},
 		errand, advice, overlay.Greet{}, overlay.Greeted{}, overlay.WhereReply{}, overlay.Past{}, overlay.DialBack{}, overlay.Knock{},
 		overlay.Turn{}, overlay.TurnReply{}, overlay.Lookup{}, overlay.LookupReply{}, overlay.Vouch{}, overlay.VouchReply{},
 		overlay.Digest{}, overlay.DigestReply{}, overlay.Exchange{}, overlay.ExchangeReply{}, overlay.Tell{}, overlay.Reach{}, overlay.ReachReply{},

@@ -65,8 +65,8 @@ type Polled struct {
 	Attendance *lease.Attendance `cbor:"8,keyasint,omitzero"`
 	// Wait refuses a Knock.
 	Wait bool `cbor:"9,keyasint,omitzero"`
-	// CardsOwed says that some cards for the first release's posts may not be saved yet.
-	CardsOwed bool `cbor:"10,keyasint,omitzero"`
+	// Migrating says that the network may not have finished migrating what earlier releases stored.
+	Migrating bool `cbor:"10,keyasint,omitzero"`
 	// Clock is a time that has passed on the clock by which Stretches are dated.
 	Clock time.Duration `cbor:"11,keyasint,omitzero"`
 	// Restorers are those for whom it flags pages as a replica. They come with Stretches, and Digest covers both.
@@ -110,6 +110,4 @@ type Fetched struct {
 	Forgotten bool `cbor:"3,keyasint,omitzero"`
 	// Displaced are the versions whose shards some of the entries have yet to reach.
 	Displaced [][]byte `cbor:"4,keyasint,omitzero"`
-	// UnderAllTerms says that none of the entries is a post that has yet to be taken to its late terms.
-	UnderAllTerms bool `cbor:"5,keyasint,omitzero"`
 }

@@ -125,7 +125,7 @@ func (k *handoverKeeper) moveAll(s shard.Shard, by []shard.Handover, all []*post
 	for _, record := range all {
 		versions := k.r.withLosers(&shard.Entry{Shard: s, Record: record})
 		key := shard.KeyAt(s.Position(), record.ID)
-		isNoted := store.Peek(k.r.Store, func(tx store.Reader) bool { return hasLateNote(tx, key) })
+		isNoted := store.Peek(k.r.Store, func(tx store.Reader) bool { return lateNotes.has(tx, key) })
 		if len(versions) == 1 && !isNoted { // newcomers inherit a duty only with its record
 			items[record.ID] = reconcile.Item{Key: key, Sum: record.Sum}
 		}

@@ -38,7 +38,7 @@ func (r *Replica) serveRead(ctx context.Context, from peerid.Peer, request wire.
 	page, err := r.scanner.page(ctx, read, matcher, r.Clock.Now)
 	page.Folded = slices.DeleteFunc(folded, func(f wire.Folded) bool { return !slices.Contains(page.Handovers, f.Lanes) })
 	page.AgeMS, page.Partial, page.Gap = uint32(role.Age.Milliseconds()), role.Partial, role.gapIn(read.Shard)
-	if mayLack || !role.Current || len(page.Records)+len(page.Refs) == 0 && r.mayAwaitCard(read) {
+	if mayLack || !role.Current || r.awaitsMigration(read, matcher, &page) {
 		page.Partial, page.Gap = true, wire.Gap{}
 	}
 	if !role.Current {

@@ -8,7 +8,6 @@ import (
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/hot/handover"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/reconcile"
@@ -58,11 +57,7 @@ func (r *Replica) keepCopies(entries []shard.Entry, of *wire.Fetched, bulk bool)
 	if err := r.inherit(of); err != nil {
 		return err
 	}
-	if of.UnderAllTerms {
-		return r.keep(entries, bulk)
-	}
-	defer r.lateNoted.Raise()
-	return r.keepIf(entries, bulk, func(w store.Writer) error { return putLateNotes(w, entries) })
+	return r.keepOldPosts(entries, bulk)
 }
 
 // examine verifies an entry from a neighbour, unless it is of no use here.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"slices"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/data/shard"
@@ -57,7 +56,6 @@ func (r *Replica) supply(request wire.Fetch) (fetched wire.Fetched, err error) {
 		return fetched, transport.ErrTooLarge
 	}
 	size := 0
-	var added []shard.Key
 	var rests []uint16 // what Rest is if the reply ends before each entry
 	add := func(key, value []byte, rest int) bool {
 		if size += len(key) + len(value); size > wire.MaxFetchBytes {
@@ -65,7 +63,6 @@ func (r *Replica) supply(request wire.Fetch) (fetched wire.Fetched, err error) {
 			return false
 		}
 		fetched.Entries, rests = append(fetched.Entries, wire.Abridge(shard.Key(key), value)), append(rests, uint16(rest))
-		added = append(added, shard.Key(key))
 		return true
 	}
 	keys := request.Keys
@@ -82,8 +79,6 @@ func (r *Replica) supply(request wire.Fetch) (fetched wire.Fetched, err error) {
 		if len(keys) == 0 && len(request.From) > 0 && len(request.To) > 0 {
 			tx.Ascend(store.Postings, request.From, request.To, func(k, v []byte) bool { return add(k, v, 1) })
 		}
-		isNoted := func(key shard.Key) bool { return hasLateNote(tx, key) }
-		fetched.UnderAllTerms = areLateTermsNoted(tx) && !slices.ContainsFunc(added, isNoted)
 		return nil
 	})
 	if fit := r.addDuties(&fetched); fit < len(fetched.Entries) {

@@ -105,8 +105,6 @@ type Replica struct {
 	wake async.Signal
 	// repeated tells it of one that says nothing new, and only renews.
 	repeated async.Signal
-	// lateNoted says that posts may have come which lack late terms.
-	lateNoted async.Signal
 	// epoch aligns all heartbeats, so that an idle peer wakes once for them.
 	epoch time.Time
 
@@ -115,8 +113,7 @@ type Replica struct {
 	displaced displacements
 	visits    visits
 	watchers  watchers
-	// cardsAhead is this peer's CardsSaved.Ahead.
-	cardsAhead atomic.Uint64
+	migration *migration
 
 	// mu guards what follows, and the partners' fields.
 	mu       sync.Mutex
@@ -143,7 +140,7 @@ func Start(cfg Config) (*Replica, error) {
 	r := &Replica{
 		Config: cfg, self: cfg.Endpoint.ID(),
 		changes: changes, stamps: stamps, scanner: newScanner(cfg.Store),
-		wake: async.NewSignal(), repeated: async.NewSignal(), lateNoted: async.NewSignal(),
+		wake: async.NewSignal(), repeated: async.NewSignal(), migration: newMigration(cfg.Store),
 		epoch:    time.Now().Add(-time.Duration(cfg.Rand.Int64N(int64(beat)))),
 		partners: map[peerid.ID]*partner{}, displaced: newDisplacements(),
 	}
@@ -172,8 +169,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.workers.Go(r.sweepRegularly)
 	r.workers.Go(r.gate.expireClaims)
 	r.workers.Go(func() { r.scanner.makeSieves(r.ctx) })
-	r.workers.Go(r.oweOldCards)
-	r.workers.Go(r.addLateTerms)
+	r.startMigration()
 	r.workers.Go(r.refreshLeftovers)
 	r.workers.Go(r.stampRegularly)
 	r.workers.Go(r.stampOnNews)

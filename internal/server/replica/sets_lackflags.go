@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
@@ -40,14 +39,6 @@ func (r *Replica) newLackFlags(termsOf func(*shard.Entry) ([]shard.Term, bool)) 
 	return &lackFlags{
 		Replica: r, tell: r.tellHome, termsOf: termsOf,
 		lacking: map[shard.Key][]ring.Position{}, told: map[ring.Position]time.Time{}, met: map[ring.Position]bool{},
-	}
-}
-
-// flagLateTerms is only for the posts that this store had at its upgrade, since a hostile fellow can supply others.
-func (r *Replica) flagLateTerms() {
-	f := r.newLackFlags(func(e *shard.Entry) ([]shard.Term, bool) { return shard.LateTermsOf(e.Record), true })
-	for r.ctx.Err() == nil && f.pass(r.ctx, store.Peek(r.Store, ownLateNotesIn)) {
-		async.Sleep(r.ctx, beat)
 	}
 }
 

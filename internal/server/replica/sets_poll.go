@@ -100,7 +100,7 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 		}
 		return false
 	}
-	if polled.CardsOwed && r.learnOfOldCards() != nil {
+	if polled.Migrating && r.joinMigration() != nil {
 		return false
 	}
 	backlog := asked-last > backlogAfter
@@ -205,7 +205,7 @@ func sayTheSame(a, b *wire.Stretch) bool {
 func (r *Replica) servePoll(ctx context.Context, from peerid.Peer, poll wire.Poll) (wire.Polled, error) {
 	stands := r.Overlay.Standing()
 	t := r.table.Load()
-	polled := wire.Polled{Attendance: r.attend(poll, stands), CardsOwed: r.awaitsOldCards(), Clock: t.stepped}
+	polled := wire.Polled{Attendance: r.attend(poll, stands), Migrating: r.migration.active.Load(), Clock: t.stepped}
 	asked := spansOf(poll.Arc).plus(poll.Watch[:min(len(poll.Watch), wire.MaxStretches)]...)
 	polled.Stretches = t.report(asked, stands, r.Clock.Elapsed())
 	if t.lists(from.ID) {

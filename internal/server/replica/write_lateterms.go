@@ -2,72 +2,95 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"slices"
-	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/metakey"
 	"github.com/murmur-search/murmur/internal/disk/store"
 )
 
-// Earlier releases gave a post fewer terms. In its author's shard, a post that may still lack some has a note,
-// which goes with every copy of it. Whoever has the note takes the post to those terms.
+// Earlier releases gave a post fewer terms. During the migration, whoever holds such a post in its author's shard takes
+// it to the late ones. A delete of then never reached those, so a copy under a late term is checked with
+// the author's shard.
 
-// MarkLateTermsNoted is part of the update that makes a new peer.
-func MarkLateTermsNoted(w store.Writer) error {
-	return w.Put(store.Meta, []byte(metakey.LateTermsNoted), []byte{})
+// notes are a list in the store of the entries that have some work left.
+type notes string
+
+const (
+	lateNotes      notes = metakey.LatePrefix
+	uncheckedNotes notes = metakey.LateCopyPrefix
+
+	checkedAtOnce = 8
+)
+
+func (n notes) of(entry shard.Key) []byte { return append([]byte(n), entry[:]...) }
+
+func (n notes) in(tx store.Reader) (entries []shard.Key) {
+	for note := range store.Under(tx, store.Meta, []byte(n)) {
+		entries = append(entries, shard.Key(note[len(n):]))
+	}
+	return entries
 }
 
-func areLateTermsNoted(tx store.Reader) bool {
-	return tx.Get(store.Meta, []byte(metakey.LateTermsNoted)) != nil
+func (n notes) has(tx store.Reader, entry shard.Key) bool {
+	return tx.Get(store.Meta, n.of(entry)) != nil
 }
 
-func hasLateTerms(e *shard.Entry) bool { return e.IsAtAuthor() && len(shard.LateTermsOf(e.Record)) > 0 }
-
-func lateNote(entry shard.Key) []byte { return append([]byte(metakey.LatePrefix), entry[:]...) }
-
-func hasLateNote(tx store.Reader, entry shard.Key) bool {
-	return tx.Get(store.Meta, lateNote(entry)) != nil
+func (n notes) any(tx store.Reader) bool {
+	for range store.Under(tx, store.Meta, []byte(n)) {
+		return true
+	}
+	return false
 }
 
-// The note of a post that was here at the upgrade has a byte, and that of a copy has none.
-func putLateNote(w store.Writer, note []byte) error    { return w.Put(store.Meta, note, []byte{}) }
-func putOwnLateNote(w store.Writer, note []byte) error { return w.Put(store.Meta, note, []byte{1}) }
+func (n notes) put(w store.Writer, entries []shard.Key) (err error) {
+	for _, entry := range entries {
+		err = cmp.Or(err, w.Put(store.Meta, n.of(entry), []byte{}))
+	}
+	return err
+}
 
-func eraseLateNote(w store.Writer, note []byte) error { return w.Delete(store.Meta, note) }
+func (n notes) erase(w store.Writer, entries []shard.Key) (err error) {
+	for _, entry := range entries {
+		err = cmp.Or(err, w.Delete(store.Meta, n.of(entry)))
+	}
+	return err
+}
 
-func (r *Replica) changeLateNotes(entries []shard.Key, change func(w store.Writer, note []byte) error) error {
+func (r *Replica) inBatches(entries []shard.Key, change func(store.Writer, []shard.Key) error) error {
 	for batch := range slices.Chunk(entries, dropBatch) {
-		err := r.Store.Update(func(w store.Writer) (err error) {
-			for _, entry := range batch {
-				err = cmp.Or(err, change(w, lateNote(entry)))
-			}
-			return err
-		})
-		if err != nil {
+		if err := r.Store.Update(func(w store.Writer) error { return change(w, batch) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// putLateNotes is part of the update that keeps copies for which their sender does not vouch.
-func putLateNotes(w store.Writer, entries []shard.Entry) (err error) {
-	for i := range entries {
-		if e := &entries[i]; hasLateTerms(e) && !hasLateNote(w, e.Key()) {
-			err = cmp.Or(err, putLateNote(w, lateNote(e.Key())))
+// workOff does the work of some notes, as they come.
+func (r *Replica) workOff(n notes, added async.Signal, try func(context.Context, []shard.Key) (done []shard.Key)) {
+	for r.ctx.Err() == nil {
+		if left := store.Peek(r.Store, n.in); len(left) == 0 {
+			async.Await(r.ctx, added)
+		} else if done := try(r.ctx, left); r.inBatches(done, n.erase) != nil || len(done) == 0 {
+			async.Sleep(r.ctx, beat)
 		}
 	}
-	return err
 }
 
-// noteOldPosts goes through a store of an earlier release, once.
+func hasLateTerms(e *shard.Entry) bool { return e.IsAtAuthor() && len(shard.LateTermsOf(e.Record)) > 0 }
+
+// noteOldPosts goes through the store, once for a migration.
 func (r *Replica) noteOldPosts() error {
-	if store.Peek(r.Store, areLateTermsNoted) {
-		return nil
-	}
 	old, err := store.Read(r.Store, func(tx store.Reader) (old []shard.Key) {
+		if string(tx.Get(store.Meta, []byte(metakey.Migration))) == migrationOwed {
+			return nil
+		}
 		tx.Ascend(store.Postings, nil, nil, func(key, value []byte) bool {
 			if e, err := shard.Decode(key, value); err == nil && hasLateTerms(&e) {
 				old = append(old, e.Key())
@@ -76,37 +99,88 @@ func (r *Replica) noteOldPosts() error {
 		})
 		return old
 	})
-	if err := cmp.Or(err, r.changeLateNotes(old, putOwnLateNote)); err != nil {
+	if err := cmp.Or(err, r.inBatches(old, lateNotes.put)); err != nil {
 		return err
 	}
-	return r.Store.Update(MarkLateTermsNoted)
+	r.migration.late.Raise()
+	return r.Store.Update(markMigrating)
 }
 
-func lateNotesIn(tx store.Reader) (entries []shard.Key) {
-	for note := range store.Under(tx, store.Meta, []byte(metakey.LatePrefix)) {
-		entries = append(entries, shard.Key(note[len(metakey.LatePrefix):]))
-	}
-	return entries
-}
-
-func ownLateNotesIn(tx store.Reader) []shard.Key {
-	isOfCopy := func(entry shard.Key) bool { return len(tx.Get(store.Meta, lateNote(entry))) == 0 }
-	return slices.DeleteFunc(lateNotesIn(tx), isOfCopy)
-}
-
-// addLateTerms works the notes off, as they come.
-func (r *Replica) addLateTerms() {
-	for r.noteOldPosts() != nil {
-		if !async.Sleep(r.ctx, time.Minute) { // the disk may have room by then
-			return
+// keepOldPosts keeps copies, with notes of the work that the posts of earlier releases among them bring.
+func (r *Replica) keepOldPosts(entries []shard.Entry, bulk bool) error {
+	var late []shard.Key
+	for i := range entries {
+		if e := &entries[i]; r.migration.active.Load() && hasLateTerms(e) {
+			late = append(late, e.Key())
 		}
 	}
-	r.workers.Go(r.flagLateTerms)
-	for r.ctx.Err() == nil {
-		if left := store.Peek(r.Store, lateNotesIn); len(left) > 0 {
-			_ = r.changeLateNotes(r.Courier.Respell(r.ctx, left), eraseLateNote) // or else they are looked at again
-		} else {
-			async.Await(r.ctx, r.lateNoted)
+	unchecked := r.findDeletes(r.ctx, entries)
+	if len(late)+len(unchecked) > 0 {
+		defer r.migration.late.Raise()
+		defer r.migration.unchecked.Raise()
+	}
+	return r.keepIf(entries, bulk, func(w store.Writer) error {
+		return cmp.Or(lateNotes.put(w, late), uncheckedNotes.put(w, unchecked))
+	})
+}
+
+// findDeletes puts tombstones in the place of deleted posts under late terms, and returns those that it is not sure of.
+// It does not wait until it is, since the author's shard may need this very copy to get a lease.
+func (r *Replica) findDeletes(ctx context.Context, entries []shard.Entry) (unsure []shard.Key) {
+	var looks errgroup.Group
+	looks.SetLimit(checkedAtOnce)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout/2)
+	defer cancel()
+	doubted := make([]bool, len(entries))
+	for i := range entries {
+		if e := &entries[i]; e.Record != nil && shard.IsLateTermOf(e.Record, e.Shard.Home) {
+			looks.Go(func() error {
+				found, sure := r.Find(ctx, shard.Author(e.Record.Author, shard.Posts), e.Record.ID)
+				if doubted[i] = !sure; found != nil && deletes(found, e.Record) {
+					e.Record, e.Terms, doubted[i] = found, nil, false
+				}
+				return nil
+			})
 		}
 	}
+	_ = looks.Wait() // none fails
+	for i := range entries {
+		if doubted[i] {
+			unsure = append(unsure, entries[i].Key())
+		}
+	}
+	return unsure
+}
+
+// checkKept tries findDeletes again for some of the copies that were kept without it.
+func (r *Replica) checkKept(ctx context.Context, keys []shard.Key) (done []shard.Key) {
+	var entries []shard.Entry
+	for _, i := range r.Rand.Perm(len(keys))[:min(len(keys), pullBatch)] {
+		value, err := r.stored(keys[i])
+		if err != nil {
+			return nil
+		}
+		if e, err := shard.Decode(keys[i][:], value); err == nil {
+			entries = append(entries, e)
+		}
+		done = append(done, keys[i])
+	}
+	unsure := r.findDeletes(ctx, entries)
+	tombstones := slices.DeleteFunc(entries, func(e shard.Entry) bool { return e.Record.Kind == posting.Post })
+	if r.keep(tombstones, false) != nil {
+		return nil
+	}
+	return slices.DeleteFunc(done, func(key shard.Key) bool { return slices.Contains(unsure, key) })
+}
+
+// hasUnchecked reports whether a shard has such a copy between two IDs.
+func (r *Replica) hasUnchecked(at ring.Position, low, high posting.ID) bool {
+	return store.Peek(r.Store, func(tx store.Reader) (found bool) {
+		from, to := uncheckedNotes.of(shard.KeyAt(at, low)), uncheckedNotes.of(shard.KeyAt(at, high))
+		tx.Ascend(store.Meta, from, append(to, 0), func(_, _ []byte) bool {
+			found = true
+			return false
+		})
+		return found
+	})
 }

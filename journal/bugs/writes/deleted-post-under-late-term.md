@@ -10,9 +10,8 @@
 
 **Cost.** One more read for each such result, which needs a liar, a doubt or a post that is still on its way.
 
-**What is left.** An answer that is flagged anyway shows the post if the author's shard cannot be read. A liar can also give the post to its fellows by repair, as it can any that was never admitted. Four then list it (`TestKnownBugOneReplicaSpreadsADeletedPostUnderALateTerm`).
+**What is left.** An answer that is flagged anyway shows the post if the author's shard cannot be read. A liar could also give the post to its fellows by repair, and four then listed it. [Replicas now look before they copy](../../decisions/migration-barrier.md).
 
 **What failed.** Looking up every result of a late term cured that too. But a page of 100 for `obrien` then sent 250 kB, not 2, and at the default upload the fourth such search in a row was empty and flagged, with no liar at all.
-Having replicas look before they copy was not tried.
 
 **Test.** `TestThreeReplicasShowNoDeletedPostUnderALateTerm`.
