@@ -15,8 +15,8 @@ import (
 )
 
 // A founder that has lost its folder founds a second network, and only the old members' calls show it. Anyone could
-// make such calls, so the network goes on. But it marks all that is older than itself as lost, which makes the answers
-// that reach back so far partial until an operator accepts the loss.
+// make such calls, so the network goes on. But it marks the first one's posts as lost, which makes its answers
+// partial until an operator accepts the loss.
 
 const (
 	// foundingTime outlasts the pauses at which members call one that they have lost. Later calls mark nothing.

@@ -47,8 +47,9 @@ One caller could take two hellos in a row, and the mark then came too late for t
 Now the store says that a peer is new, with whom it joined and what it has marked, until one run has lasted ten minutes and there are three members.
 Ten minutes by the calendar would miss a founder that is started again the next day. The stored date keeps a restart from undoing `accept-loss`.
 
-**The date.** The first network goes on saving, and no fixed date covers that. Moving the mark with each call would let any stranger undo an acceptance for ever, so this is a known issue.
+**The date.** The first network goes on saving, and no fixed date covers that. Moving the mark with each call would let any stranger undo an acceptance for ever.
+So pages name the present as its date until it is accepted, with no call needed and nothing stored anew. Lanes go by the founding, or they would save nothing meanwhile. Full pages are then flagged too, and relays serve none.
 
 **Left.** A closed founder cannot check who calls, and marks nothing. Its old invitations are refused, so nobody joins it unawares.
 
-**Test.** `TestNewcomersToAFoundersSecondNetworkFlagTheirAnswers`.
+**Tests.** `TestAFoundersMarkCoversWhatTheFirstNetworkSavesLater` and `TestNewcomersToAFoundersSecondNetworkFlagTheirAnswers`.

@@ -42,6 +42,19 @@ type Loss struct {
 	Since int64 `cbor:"5,keyasint,omitzero"`
 }
 
+// OfAnotherNetwork returns the loss of a network that may have been founded, at a Unix time, beside one that goes on.
+// It accounts for a time before any member's, so every mark that is added to it keeps that.
+func OfAnotherNetwork(founded int64) Loss { return Loss{Until: founded, Since: -1} }
+
+// GrownTo returns the present date of a loss whose posts are still being saved elsewhere, or 0.
+// Only the operator can say that those are of no account.
+func (l *Loss) GrownTo(wall time.Time) int64 {
+	if l.Since >= 0 || l.State != Lost {
+		return 0
+	}
+	return openGap(wall)
+}
+
 // Stands reports whether posts may be lost.
 func (l *Loss) Stands() bool { return l.Until != 0 && l.State != Found }
 

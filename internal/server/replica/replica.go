@@ -196,6 +196,8 @@ type Role struct {
 	Partial bool
 	// Gap dates what is lacking, if that is known. A loss is one too, though it does not make the role Partial.
 	Gap wire.Gap
+	// grownTo is a later date for it, while another network may be saving posts.
+	grownTo int64
 	// compelled says that it serves one request on its fellows' precedent.
 	compelled bool
 }
@@ -219,7 +221,7 @@ func (r *Replica) RoleAt(p ring.Position) Role {
 	role.Partial = stands.Unsure() || stands.Breaks != t.breaks ||
 		r.visits.flagged(p) || r.Overlay.Unconfirmed() || level == standing.Split && !r.Overlay.KeepsQuorum(p)
 	if !role.Partial {
-		role.Partial, role.Gap = s.Partial(), s.gap()
+		role.Partial, role.Gap, role.grownTo = s.Partial(), s.gap(), s.Loss.GrownTo(r.Clock.Now())
 	}
 	role.Current = s.Fresh(now) && s.held()
 	role.Reads = role.Current && role.Set.Has(r.self)

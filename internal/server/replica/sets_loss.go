@@ -92,8 +92,16 @@ func (s *stretch) gap() (gap wire.Gap) {
 // mayLack reports whether the role has a doubt or a loss.
 func (role Role) mayLack() bool { return role.Partial || role.Gap.Kind != wire.NoGap }
 
-// gapIn returns the role's gap, unless that is a loss from before all of a shard's posts.
+// gapIn returns the gap that a shard's pages name.
 func (role Role) gapIn(s shard.Shard) wire.Gap {
+	if role.Gap.Kind != wire.NoGap {
+		role.Gap.Until = max(role.Gap.Until, role.grownTo)
+	}
+	return role.ownGapIn(s)
+}
+
+// ownGapIn returns the gap in what this network has saved, unless that is a loss from before all of a shard's posts.
+func (role Role) ownGapIn(s shard.Shard) wire.Gap {
 	if !role.Partial && s.IsLane() && s.Range.Start > posting.OrderAt(time.Unix(role.Gap.Until+1, 0)) {
 		return wire.Gap{}
 	}
@@ -102,7 +110,7 @@ func (role Role) gapIn(s shard.Shard) wire.Gap {
 
 // mayBeClosed reports whether a lane may have lost a closure on which its home still relies.
 func (r *Replica) mayBeClosed(lane shard.Shard, role Role) bool {
-	return role.Partial || r.Clock.Now().Sub(time.Unix(role.gapIn(lane).Until, 0)) < foldLasts
+	return role.Partial || r.Clock.Now().Sub(time.Unix(role.ownGapIn(lane).Until, 0)) < foldLasts
 }
 
 // lostUntil returns the date of the latest loss that nobody has accepted, where the peer is a replica.

@@ -2,7 +2,7 @@ package replica
 
 import "github.com/murmur-search/murmur/internal/dht/lease"
 
-// NoteLoss marks every range of the peer's as lacking the posts up to a Unix time, which no member's return can mend.
+// NoteLoss marks every range of the peer's as lacking the posts of a network that ran before a Unix time.
 func (r *Replica) NoteLoss(until int64) {
 	r.notedLoss.Store(until)
 	r.wake.Raise()
@@ -16,7 +16,7 @@ func (l *leasing) takeNotedLoss(t *table) {
 	until := l.notedLoss.Swap(0)
 	for i := range t.stretches {
 		if loss := &t.stretches[i].Loss; loss.Until < until {
-			*loss = lease.Loss{Until: until}
+			*loss = lease.OfAnotherNetwork(until)
 		}
 	}
 }

@@ -1,12 +1,10 @@
 package disks_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -37,20 +35,21 @@ func TestAFounderThatRestartsBeforeTheCallsMarksTheLoss(t *testing.T) {
 	}
 }
 
-func TestKnownBugAFoundersMarkMissesWhatTheFirstNetworkSavesLater(t *testing.T) {
+func TestAFoundersMarkCoversWhatTheFirstNetworkSavesLater(t *testing.T) {
 	OverDays(t, 5, 0, func(t *testing.T, c *Calendar) {
-		refound(c)
+		founder := refound(c)
 		time.Sleep(time.Minute)
 		c.Grow(2)
 		time.Sleep(5 * time.Minute)
 		post := c.Save(c.Peers[1], api.Draft{Text: "ferry"})
 		time.Sleep(Due)
-		knownbug.Always(t, func() error {
-			query := "ferry since:" + post.Time.UTC().Format(time.RFC3339)
-			if answer := Must(c.Peers[6].Search(c.Ctx, api.Request{Query: query})); !answer.Partial {
-				return errors.New("a whole answer lacks a later post of the first network")
-			}
-			return nil
-		})
+		request := api.Request{Query: "ferry since:" + post.Time.UTC().Format(time.RFC3339)}
+		if !Must(c.Peers[6].Search(c.Ctx, request)).Partial {
+			t.Fatal("a whole answer lacks a later post of the first network")
+		}
+		c.AcceptLoss([]*Peer{founder, c.Peers[5], c.Peers[6]})
+		if time.Sleep(Due); Must(c.Peers[6].Search(c.Ctx, request)).Partial {
+			t.Error("the flag outlasts the acceptance of the loss")
+		}
 	})
 }
