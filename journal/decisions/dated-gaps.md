@@ -55,7 +55,7 @@ An independent, model-run test then found three wrong answers that the model had
 **What it did not remove.** We meant the mark to replace the flags of [restoring](restoring.md) too, with their alibis. It cannot. Those are for a side that has wrongly retired the rest, and the rest have lost nobody: all that they have is the returners' word.
 Three members who really saved posts and then died, and three liars who say so and leave, look alike, since a stored post shows no admission. A lasting mark on that word would give any three members every range for good. Asking them for a post as proof buys nothing, as they can sign one.
 For the same reason no flag can come before the first visit: until then the rest are in the state that three deaths leave. The way out is a post that carries its own admission. Any replica could then take it from any visitor, and restoring would go whole.
-Meanwhile, replicas pass their restorers on in polls, so that flag now outlasts all five of them.
+Those flags have since gone another way: replicas [copy what three returners show](copying-from-returners.md).
 
 **Result.** A third of 90 peers were killed for good in a storm of seven minutes, in virtual time, with one seed (`murmur-lab run blackout-for-good --mode virtual --peers 90 --set data=5 --for 7m --load 0.5`).
 

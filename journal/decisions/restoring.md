@@ -1,5 +1,7 @@
 # A side that retired the rest publishes its records anew
 
+Replicas now [copy what three returners show](copying-from-returners.md), and this is left for what fewer do.
+
 **Problem.** Two losses had only been read from the code: a hand-over of three members that had retired the rest, among over 24, and some posts of a minority that retired members who still ran.
 We took the first for a gap in the rule for [seals](seals.md). A test showed one cause for both, and far more loss.
 
@@ -73,7 +75,7 @@ A peer that has only copied the post notes nothing, since it may do so after a p
 
 ## Left
 
-- Answers lacked the records, unflagged, until they were restored. [Most are now flagged](../bugs/cuts/restoring-is-unflagged.md).
+- Answers lacked the records, unflagged, until they were restored. [Most are now flagged](../replaced/restoring-is-unflagged.md).
 - Anybody who gets hold of such records can take their author's loans and deliver nothing.
 
 **Tests.** `TestWhatThreeSavedAfterRetiringTheRestIsFoundOnceOneOfThemMeetsThose`, `TestASideThatRetiredTheRestBringsItsProfilesAndNoDeletedPost`,

@@ -45,9 +45,6 @@ const (
 	Stamps   = "replica/stamps"
 	// Alibis are those of its neighbours on a side that has started over.
 	Alibis = "replica/alibis"
-	// AwaitedPrefix comes before the key of each member that is restoring what this one lacks.
-	AwaitedPrefix = "awaited/"
-	ToldPrefix    = "told/"
 	// ReplicaCopied is there from a start on a copied disk until the peer has caught up.
 	// It has that run's number, or 0 before its first stamp.
 	ReplicaCopied = "replica/copied"

@@ -47,7 +47,6 @@ const (
 	Tip      uint8 = 37
 	Changes  uint8 = 180
 	Bring    uint8 = 38
-	Lost     uint8 = 39
 	Attest   uint8 = 44
 	Notice   uint8 = 45
 	Migrated uint8 = 48
@@ -102,7 +101,6 @@ var names = [256]string{
 	Tip:      "tip",
 	Changes:  "changes",
 	Bring:    "bring",
-	Lost:     "lost",
 	Attest:   "attest",
 	Notice:   "notice",
 	Migrated: "migrated",

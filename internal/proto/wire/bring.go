@@ -2,16 +2,12 @@ package wire
 
 import (
 	"github.com/murmur-search/murmur/internal/base/peerid"
-	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/net/opcode"
 	"github.com/murmur-search/murmur/internal/net/transport"
 )
 
-// Bounds of Brought.Lacking and of Polled.Restorers.
-const (
-	MaxLacking   = 64
-	MaxRestorers = 32
-)
+// MaxLacking bounds Brought.Lacking.
+const MaxLacking = 64
 
 // The methods by which a copy outside a set reaches its replicas.
 var (
@@ -19,23 +15,8 @@ var (
 	BringMethod = transport.Method[Request[Bring], Reply[Brought]]{
 		Code: opcode.Bring, Class: transport.Repair, Habitual: true, Prompts: true,
 	}
-	// LostMethod asks whether a member has been away for over a day.
-	LostMethod = transport.Method[peerid.ID, bool]{Code: opcode.Lost, Class: transport.Repair, Habitual: true}
-	// PresenceMethod asks a restorer's neighbour what it knows of that peer.
-	PresenceMethod = transport.Method[peerid.Peer, Presence]{
-		Code: opcode.Presence, Class: transport.Repair, Habitual: true,
-	}
-)
-
-// Presence is what a member knows of another.
-type Presence uint8
-
-// A Missed member has left the table, and a LongGone one did so over a day ago.
-const (
-	Stranger Presence = iota
-	Listed
-	Missed
-	LongGone
+	// PresenceMethod asks a visitor's neighbour whether that peer is a member, or has been one.
+	PresenceMethod = transport.Method[peerid.Peer, bool]{Code: opcode.Presence, Class: transport.Repair, Habitual: true}
 )
 
 // Bring begins a comparison, or asks how it has ended. It stops where the replica's set does.
@@ -43,28 +24,10 @@ type Bring struct {
 	Span Span `cbor:"1,keyasint,omitzero"`
 	// Visit is a random number. Another calls for a new comparison.
 	Visit uint32 `cbor:"2,keyasint,omitzero"`
-	// Restoring says that the caller will write anew what the replica lacks and may not take.
-	Restoring bool `cbor:"3,keyasint,omitzero"`
+	// Returning says that the caller may hold writes that were saved without these replicas.
+	Returning bool `cbor:"3,keyasint,omitzero"`
 	// Alibis are those of the members of its side that are missing.
 	Alibis []Alibi `cbor:"4,keyasint,omitzero"`
-	// Elsewhere makes Restoring about the home at Span.Lo, whose records it has in other shards. Nothing is compared.
-	Elsewhere bool `cbor:"5,keyasint,omitzero"`
-	// Posts are all that this home lacks, if the caller knows them and they are up to MaxLacking.
-	Posts []posting.ID `cbor:"6,keyasint,omitzero"`
-}
-
-// Restorer is a member that has yet to write what a replica lacks in some spans. It also speaks for the Signers.
-type Restorer struct {
-	Member  peerid.Peer   `cbor:"1,keyasint,omitzero"`
-	Where   []Span        `cbor:"2,keyasint,omitzero"`
-	Signers []peerid.Peer `cbor:"3,keyasint,omitzero"`
-	// Listed are the homes whose flags end with some posts that only this replica has been told of.
-	Listed []Span `cbor:"4,keyasint,omitzero"`
-}
-
-// Oversized reports whether it lists more than a poll's reply may.
-func (r Restorer) Oversized() bool {
-	return max(len(r.Where), len(r.Listed)) > MaxLacking || len(r.Signers) > MaxAlibis
 }
 
 // Brought is a replica's answer to a Bring.

@@ -53,7 +53,7 @@ type Read struct {
 	Spare bool `cbor:"20,keyasint,omitzero"`
 	// Fitting lets a page of the nearest people end short of Limit, with the profile that takes it past MaxPageBytes.
 	Fitting bool `cbor:"23,keyasint,omitzero"`
-	// Admitting says that the page is for an admission. Restoring needs those, so it is no reason to flag the page.
+	// Admitting says that the page is for an admission.
 	Admitting bool `cbor:"30,keyasint,omitzero"`
 }
 

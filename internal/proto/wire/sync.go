@@ -69,8 +69,6 @@ type Polled struct {
 	Migrating bool `cbor:"10,keyasint,omitzero"`
 	// Clock is a time that has passed on the clock by which Stretches are dated.
 	Clock time.Duration `cbor:"11,keyasint,omitzero"`
-	// Restorers are those for whom it flags pages as a replica. They come with Stretches, and Digest covers both.
-	Restorers []Restorer `cbor:"12,keyasint,omitzero"`
 }
 
 // Span is the positions from Lo to Hi, both included. Unlike an arc it does not wrap.

@@ -103,7 +103,7 @@ func (k *handoverKeeper) serveFold(
 	}
 	role := k.r.RoleAt(lane.Position())
 	mayLack := role.Partial || role.gapIn(lane).Kind == wire.GapLost // a fold would hide the gap from readers
-	if !role.Current || mayLack || k.mayLack(lane) || k.r.awaits(lane.Position()) {
+	if !role.Current || mayLack || k.mayLack(lane) {
 		return reply(role, request.Named, false, wire.Tail{}), nil
 	}
 	if fold.From == 0 {

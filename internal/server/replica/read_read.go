@@ -33,7 +33,7 @@ func (r *Replica) serveRead(ctx context.Context, from peerid.Peer, request wire.
 		r.WakeRelays(read.Shard, read.Filter)
 	}
 	read.Brief = read.Brief || read.Spare && (r.Endpoint.ShortItself() || r.Endpoint.Pressed(upload.Pages))
-	mayLack := r.handovers.mayLack(read.Shard) || !read.Admitting && r.awaits(read.Shard.Position())
+	mayLack := r.handovers.mayLack(read.Shard)
 	folded := r.handovers.folds.foldedOf(read.Shard, r.Clock.Now()) // before the scan, which must see what was copied
 	page, err := r.scanner.page(ctx, read, matcher, r.Clock.Now)
 	page.Folded = slices.DeleteFunc(folded, func(f wire.Folded) bool { return !slices.Contains(page.Handovers, f.Lanes) })

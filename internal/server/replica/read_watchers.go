@@ -147,7 +147,7 @@ func (r *Replica) serveWatch(ctx context.Context, from peerid.Peer, request wire
 	}
 	isHeld := func(at ring.Position) bool {
 		role := r.RoleAt(at)
-		return role.Current && !role.Partial && !r.awaits(at)
+		return role.Current && !role.Partial
 	}
 	now := r.Clock.Elapsed()
 	w, state := r.watchers.keep(from, request, matcher, isHeld, now)

@@ -219,7 +219,7 @@ func (r *Replica) RoleAt(p ring.Position) Role {
 	}
 	role := Role{Set: s.Named.Replicas(), name: s.writeName, Age: now - s.AsOf, lately: s.lately(now)}
 	role.Partial = stands.Unsure() || stands.Breaks != t.breaks ||
-		r.visits.flagged(p) || r.Overlay.Unconfirmed() || level == standing.Split && !r.Overlay.KeepsQuorum(p)
+		r.visits.witnesses.flags(p) || r.Overlay.Unconfirmed() || level == standing.Split && !r.Overlay.KeepsQuorum(p)
 	if !role.Partial {
 		role.Partial, role.Gap, role.grownTo = s.Partial(), s.gap(), s.Loss.GrownTo(r.Clock.Now())
 	}

@@ -16,8 +16,8 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// It takes three members to have a shard flagged while they restore it, and only one may return. So the members of a
-// side that has started over give each other alibis, and a survivor shows the word of those who are missing.
+// A replica copies what three returning members show, and only one may return. So the members of a side that has
+// started over give each other alibis, and a survivor shows the word of those who are missing.
 
 // alibisKept leaves room for neighbours who have gone.
 const alibisKept = 4 * overlay.RoutePeers

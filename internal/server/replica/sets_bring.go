@@ -18,6 +18,8 @@ import (
 type tour struct {
 	*Replica
 	number uint32
+	// returning asks the replicas to take what they lack, if two more members show it too.
+	returning bool
 	// ended are the visits that need not be repeated while the view names the same set.
 	ended map[stop]visited
 }
@@ -45,8 +47,8 @@ type visited struct {
 	outcome
 }
 
-func (r *Replica) newTour() *tour {
-	return &tour{Replica: r, number: r.Rand.Uint32(), ended: map[stop]visited{}}
+func (r *Replica) newTour(returning bool) *tour {
+	return &tour{Replica: r, number: r.Rand.Uint32(), returning: returning, ended: map[stop]visited{}}
 }
 
 // pass makes or follows up one visit to each set that has entries of ours in some spans.
@@ -98,17 +100,14 @@ func (r *Replica) firstEntry(s span) (at ring.Position, found bool, err error) {
 
 type broughtAnswer = quorum.Answer[wire.Brought]
 
-func (r *Replica) beginBring(request wire.Bring) *quorum.Round[wire.Brought] {
-	if request.Restoring {
-		request.Alibis = r.alibisOfMissing()
-	}
-	how := overlay.RouteOptions{Class: transport.Repair}
-	return quorum.Begin(r.ctx, r.Client, request.Span.Lo, how, quorum.Call(r.Client, wire.BringMethod, request))
-}
-
 // visit asks the replicas at the beginning of a span. Their answer stops where their set does.
 func (t *tour) visit(s span, isReplica bool) visited {
-	round := t.beginBring(wire.Bring{Span: s, Visit: t.number, Restoring: t.visits.wentOnAlone.Load()})
+	request := wire.Bring{Span: s, Visit: t.number, Returning: t.returning}
+	if t.returning {
+		request.Alibis = t.alibisOfMissing()
+	}
+	how := overlay.RouteOptions{Class: transport.Repair}
+	round := quorum.Begin(t.ctx, t.Client, s.Lo, how, quorum.Call(t.Client, wire.BringMethod, request))
 	defer round.Close()
 	v := visited{s, outcome{pending: spans{s}}}
 	if isReplica {

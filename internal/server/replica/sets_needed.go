@@ -102,7 +102,7 @@ func hadWholeCopy(s *wire.Stretch) bool { return hasFirstCopy(s) && len(s.Histor
 func (r *Replica) holdsAllOfOurs(ctx context.Context, replica peerid.Peer, s span) bool {
 	ctx, cancel := context.WithTimeout(ctx, max(pollTimeout, 6*r.Endpoint.TypicalRTT()))
 	defer cancel()
-	bring := wire.Bring{Span: s, Restoring: r.visits.wentOnAlone.Load()}
+	bring := wire.Bring{Span: s}
 	reply, err := wire.BringMethod.Call(ctx, r.Endpoint, replica, wire.Request[wire.Bring]{Body: bring})
 	// What a replica with no flag has refused was never saved, or has moved on.
 	whole := reply.Body.Done && (len(reply.Body.Lacking) == 0 || !reply.Body.Partial)

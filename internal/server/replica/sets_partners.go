@@ -34,8 +34,6 @@ type partner struct {
 	asked, heard time.Duration
 	stretches    wire.Report
 	memory       *lease.Memory
-	// restorers are those for whom that report flags pages.
-	restorers []wire.Restorer
 	// askedAbout is where that report has all of its stretches.
 	askedAbout spans
 	// attendance is its answer in that poll to a roll call since attendedSince.

@@ -83,7 +83,6 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 	polled, err := wire.PollMethod.Call(call, r.Endpoint, in.peer, request)
 	cancel()
 	if len(polled.Changed) > wire.MaxStretches || len(polled.Changes) > wire.MaxChanges ||
-		len(polled.Restorers) > wire.MaxRestorers || slices.ContainsFunc(polled.Restorers, wire.Restorer.Oversized) ||
 		polled.Attendance != nil && !polled.Attendance.Within(wire.MaxAbsentees) ||
 		polled.Memory != nil && !polled.Memory.Within(wire.MaxFellows) {
 		err = transport.ErrBadReply
@@ -142,7 +141,7 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 	p.attendance, p.attendedSince = polled.Attendance, request.RollSince
 	p.askedAbout = spansOf(request.Arc)
 	if p.asked, p.memory = asked, polled.Memory; polled.Digest != request.Seen {
-		p.stretches, p.restorers, p.digest = polled.Stretches, polled.Restorers, polled.Digest
+		p.stretches, p.digest = polled.Stretches, polled.Digest
 		for i := range p.stretches {
 			p.stretches[i].History = p.stretches[i].History.Shifted(r.Clock.Elapsed() - polled.Clock)
 		}
@@ -150,7 +149,6 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 			p.stretches, p.digest, p.invented = nil, 0, time.Now()
 		}
 	}
-	r.hearOfRestorers()
 	if r.disagreesWith(p) {
 		r.Overlay.SyncWith(in.peer)
 	}
@@ -216,13 +214,12 @@ func (r *Replica) servePoll(ctx context.Context, from peerid.Peer, poll wire.Pol
 	if poll.Recall {
 		polled.Memory = new(r.stamps.recall(stands))
 	}
-	polled.Restorers = r.restorersOn(asked)
-	encoded, err := codec.Marshal([]any{&polled.Stretches, polled.Restorers})
+	encoded, err := codec.Marshal(&polled.Stretches)
 	if err != nil {
 		return polled, err
 	}
 	if polled.Digest = crc32.ChecksumIEEE(encoded) | 1; polled.Digest == poll.Seen {
-		polled.Stretches, polled.Restorers, polled.Clock = nil, nil, 0
+		polled.Stretches, polled.Clock = nil, 0
 	} else if poll.Seen != 0 {
 		polled.Stretches = polled.Stretches.Abridged()
 	}

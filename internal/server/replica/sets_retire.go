@@ -28,29 +28,23 @@ func Retire(cfg Config) (stop func()) {
 
 // sweepUntilEmpty tries ever less often, since a client's link may be metered.
 func (s *sweeper) sweepUntilEmpty() {
-	var restored spans
+	note, _ := store.Get(s.Store, store.Meta, []byte(metakey.Returned))
 	pause := time.Minute
-	// A sweep's visits would end the flags that it raised as a member.
-	if note, _ := store.Get(s.Store, store.Meta, []byte(metakey.Returned)); slices.Equal(note, fromOwnSide) {
-		if s.visits.wentOnAlone.Store(true); !s.restoreAll(s.Clock.Running()) {
-			return
-		}
-		s.visits.wentOnAlone.Store(false)
-		s.keepReturn(fromAway)
+	if note != nil {
+		s.visits.wentOnAlone.Store(slices.Equal(note, fromOwnSide))
+		s.seeToReturn()
 		pause = 0
 	}
+	var restored spans
 	for s.Store.Count(store.Postings) > 0 && async.Sleep(s.ctx, pause) {
 		pause = min(max(2*pause, time.Minute), spareFor)
 		if err := s.sweep(); err != nil {
 			s.Log.Warn("cannot drop the shards that this peer once stored", "error", err)
 		}
-		flag, endFlags := s.flagRefused()
 		if lost := s.refused.minus(restored...); len(lost) > 0 {
-			flag(lost)
 			s.restore(s.ctx, lost)
 			restored = restored.plus(lost...)
 		}
-		endFlags() // also those of an earlier run
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/ring"
-	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/dht/standing"
 	"github.com/murmur-search/murmur/internal/disk/metakey"
@@ -66,23 +65,26 @@ func (r *Replica) bringAfterReturns() {
 		if !async.Await(r.ctx, r.visits.returned) {
 			return
 		}
-		began := r.Clock.Running()
-		r.visits.unplaced.Store(new(spansOf(ring.Arc{})))
-		wentOnAlone, side := r.visits.wentOnAlone.Load(), r.Overlay.Standing().StartedOver
-		if wentOnAlone {
-			if r.keepReturn(fromOwnSide); !r.restoreAll(began) {
-				continue
-			}
-			r.visits.wentOnAlone.Store(false)
-			r.discardAlibis(side)
-		}
-		if r.keepReturn(fromAway); r.bringAll(began, wentOnAlone) {
-			r.visits.unplaced.Store(nil)
-			r.discardAlibis(side)
-			// If this fails, the next start makes one more tour.
-			_ = r.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, []byte(metakey.Returned)) })
-		}
+		r.seeToReturn()
 	}
+}
+
+// seeToReturn reports false if it is cut short by the replica's end, or by another return.
+func (r *Replica) seeToReturn() bool {
+	wentOnAlone, side, note := r.visits.wentOnAlone.Load(), r.Overlay.Standing().StartedOver, fromAway
+	if wentOnAlone {
+		note = fromOwnSide
+	}
+	r.visits.unplaced.Store(new(spansOf(ring.Arc{})))
+	if r.keepReturn(note); !r.bringAll(wentOnAlone) {
+		return false
+	}
+	r.visits.wentOnAlone.Store(false)
+	r.visits.unplaced.Store(nil)
+	r.discardAlibis(side)
+	// If this fails, the next start makes one more tour.
+	_ = r.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, []byte(metakey.Returned)) })
+	return true
 }
 
 // keepReturn lets the work outlast a restart. If that fails, the sweep still brings whatever it would drop.
@@ -90,115 +92,48 @@ func (r *Replica) keepReturn(note []byte) {
 	_ = r.Store.Update(func(w store.Writer) error { return w.Put(store.Meta, []byte(metakey.Returned), note) })
 }
 
-// restoreAll goes on until all that replicas have refused is restored, however long that takes.
-// Its tours tell them meanwhile which shards to flag.
-func (r *Replica) restoreAll(began time.Duration) bool {
+// bringAll goes on until quorums hold all that this peer does, and restores what they refuse. Its passes grow rarer.
+// A side that went on alone has no mark to cover what it saved, so its members repeat their visits while tables merge.
+func (r *Replica) bringAll(wentOnAlone bool) (done bool) {
 	var restoring sync.WaitGroup
 	defer restoring.Wait()
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	restored := async.NewSignal()
-	t, all, begun := r.newTour(), spansOf(ring.Arc{}), false
-	children := r.children()
-	var lost []shard.Shard
-	var homes []ring.Position
-	done := r.repeatPasses(began, restored, func(merged bool) bool {
-		shown := t.pass(all)
-		if len(shown.pending) == 0 || begun {
-			t = r.newTour()
-		}
-		if merged && !begun {
-			children = r.children()
-		}
-		if !begun {
-			lost = r.lostAmong(ctx, children)
-		}
-		for _, child := range lost {
-			if !slices.Contains(homes, child.Home) {
-				homes = append(homes, child.Home)
-			}
-		}
-		unplaced := all.minus(shown.held...).plus(spansOfShards(lost)...)
-		r.visits.unplaced.Store(new(unplaced.minus(shown.shared...)))
-		if r.tellHomes(homes, true); merged && !begun {
-			begun = true
-			restoring.Go(func() {
-				r.restore(ctx, unplaced)
-				restored.Raise()
-			})
-		}
-		return false
-	})
-	if done {
-		r.tellHomes(homes, false)
-	}
-	return done
-}
-
-// bringAll goes on until quorums hold all that this peer does, or they would no longer take it.
-// It restores what they refuse, unless that has just been done. Ranges that lost this peer have a mark meanwhile.
-func (r *Replica) bringAll(began time.Duration, restored bool) bool {
-	var restoring sync.WaitGroup
-	defer restoring.Wait()
-	ctx, cancel := context.WithCancel(r.ctx)
-	defer cancel()
-	t, todo := r.newTour(), spansOf(ring.Arc{})
-	// unrestored is where it has yet to begin, and underWay where it has.
-	var unrestored, underWay spans
-	if !restored {
-		unrestored = todo
-	}
-	walked, ended := restored, async.NewSignal()
-	for {
-		last := false
-		goesOn := r.repeatPasses(began, ended, func(merged bool) bool {
-			shown := t.pass(todo)
-			if merged {
-				todo, unrestored = todo.minus(shown.held...), unrestored.minus(shown.held...)
-			}
-			if merged && len(underWay) == 0 {
-				underWay, unrestored = unrestored.minus(shown.pending...), unrestored.within(shown.pending)
-				if !walked && len(shown.pending) == 0 {
-					underWay = underWay.plus(spansOfShards(r.lostAmong(ctx, r.children()))...)
-					walked = true
-				}
-				if lost := underWay; len(lost) > 0 {
-					restoring.Go(func() {
-						r.restore(ctx, lost)
-						ended.Raise()
-					})
-				}
-			}
-			if merged && len(shown.pending) == 0 {
-				t = r.newTour() // others may yet bear out what was refused
-			}
-			r.visits.unplaced.Store(new(unrestored.minus(shown.held...).plus(underWay...).minus(shown.shared...)))
-			last = merged && len(underWay) == 0 && (len(todo) == 0 || r.Clock.Running()-began > standing.LostAfter)
-			return last
-		})
-		if last || !goesOn {
-			return goesOn
-		}
-		underWay = nil
-	}
-}
-
-// repeatPasses makes them ever more seldom, until one is the last or done is raised. It reports false if it is
-// cut short by the replica's end or by another return.
-func (r *Replica) repeatPasses(began time.Duration, done async.Signal, pass func(merged bool) (last bool)) bool {
-	for len(r.visits.returned) == 0 {
+	began, t, todo := r.Clock.Running(), r.newTour(true), spansOf(ring.Arc{})
+	children, restored := r.children(), make(chan spans, 1)
+	var unfiled, underWay spans
+	for merged := false; r.ctx.Err() == nil && len(r.visits.returned) == 0; {
 		since := r.Clock.Running() - began
-		if pass(since > mergeTime) {
-			return len(r.visits.returned) == 0
-		}
-		if since <= mergeTime {
+		if !merged {
 			r.forgetLanes()
+			if merged = since > mergeTime; merged {
+				children = r.children()
+			}
+			if merged || wentOnAlone {
+				unfiled = unfiled.plus(r.refileLostChildren(children)...)
+			}
+		}
+		shown := t.pass(todo)
+		if len(shown.pending) == 0 && (merged || wentOnAlone) {
+			t = r.newTour(true) // others may yet bear out what was refused
+		}
+		left := todo.minus(shown.held...).plus(unfiled...)
+		if r.visits.unplaced.Store(new(left.minus(shown.shared...))); merged {
+			if todo = left; len(todo) == 0 {
+				return len(r.visits.returned) == 0
+			}
+			if refused := todo.minus(shown.pending...); len(underWay) == 0 && len(refused) > 0 {
+				underWay = refused
+				restoring.Go(func() {
+					r.restore(ctx, refused)
+					restored <- refused
+				})
+			}
 		}
 		select {
 		case <-r.ctx.Done():
-			return false
-		case <-done:
-			return r.ctx.Err() == nil && len(r.visits.returned) == 0
+		case written := <-restored:
+			todo, unfiled, underWay = todo.minus(written...), unfiled.minus(written...), nil
 		case <-r.visits.returned:
 			r.visits.returned.Raise()
 		case <-time.After(min(max(since/16, firstPause), sweepEvery)):

@@ -26,7 +26,7 @@ func (s *sweeper) dropSpare(unused span, shards []shard.Shard) error {
 	if err != nil || before.Count == 0 {
 		return err
 	}
-	t := s.newTour()
+	t := s.newTour(s.retired)
 	shown := t.pass(spans{unused})
 	for n := 1; n < sparePasses && len(shown.pending) > 0 && async.Sleep(s.ctx, time.Duration(n)*beat); n++ {
 		shown = t.pass(spans{unused})

@@ -26,35 +26,42 @@ var errManyGaps = errors.New("a visitor has much that cannot be taken on its wor
 // visitor compares another peer's copy of a span with ours. A copied entry shows no admission, so it is taken only from
 //
 //   - a member of our own sets, as in any repair; or
-//   - a member that has been away for over a day, if two more show a gap in the same shard.
-//     They may have saved it among themselves.
+//   - a returning member, if two more show a gap in the same shard or have given it alibis.
+//     As many can have saved a write among themselves.
 //
 // A holder that the range has lost needs no visit: its loss has it copied.
 type visitor struct {
 	*Replica
 	peer peerid.Peer
 	visitKey
-	// lost is asked for at the first gap. What a member of our sets brings without a day away, our lease accounts for.
-	lost    *bool
-	lacking spans
-	unflag  func()
+	asked wire.Bring
+	// voices are the places of the members for whom it speaks. They are looked into at the first gap.
+	voices *[]ring.Position
+	// believed says that it has shown something that we take on their word.
+	believed bool
+	lacking  spans
+	unflag   func()
 }
 
 func (v *visitor) run(ctx context.Context, result *visit) {
 	ctx, cancel := context.WithTimeout(ctx, visitTimeout)
 	defer cancel()
 	err := v.compare(ctx)
-	if err == nil && slices.ContainsFunc(v.lacking, v.visits.corroborated) {
-		err = v.compare(ctx) // the others came while it was under way
+	witnesses := &v.visits.witnesses
+	if v.voices != nil && len(*v.voices) > 0 {
+		witnesses.show(v.peer.ID, *v.voices, v.lacking...) // which has the whole span if the gaps were too many
+		if err == nil && slices.ContainsFunc(v.lacking, witnesses.agreeOn) {
+			err = v.compare(ctx) // the others came while it was under way
+		}
 	}
 	if err != nil {
 		v.Log.Debug("comparing with a visitor failed", "peer", v.peer, "error", err)
-	} else {
-		v.visits.awaited.compared(v.peer.ID, v.span, v.lacking)
-		v.keepPromise(v.peer.ID)
+	}
+	if err == nil || v.believed {
+		witnesses.compared(v.peer.ID, v.span, err != nil)
 	}
 	if v.visits.close(result, v.lacking, err); v.unflag != nil {
-		async.Sleep(v.ctx, lease.Term) // by then the fellows have it too, or the visitor has tried again
+		async.Sleep(v.ctx, lease.Term) // by then the fellows have it too
 		v.unflag()
 	}
 }
@@ -149,9 +156,9 @@ func (v *visitor) fetch(ctx context.Context, request wire.Fetch) (last shard.Key
 			taken = append(taken, e)
 		}
 	}
-	if len(taken) > 0 && v.unflag == nil && *v.lost {
+	if v.believed && v.unflag == nil {
 		// Readers outvote one flag, and yet show its entries. The visitor's round first reaches the fellows, who then flag too.
-		if v.unflag = v.visits.flag(v.span); !async.Sleep(ctx, quorum.RoundTime) {
+		if v.unflag = v.visits.witnesses.flag(v.span); !async.Sleep(ctx, quorum.RoundTime) {
 			return last, 0, ctx.Err()
 		}
 	}
@@ -168,22 +175,36 @@ func (v *visitor) weigh(ctx context.Context, e *shard.Entry) (take bool, err err
 	if lacks, err := v.lacks(e); !lacks || err != nil {
 		return false, err
 	}
-	if v.lost == nil {
-		v.lost = new(v.wasLost(ctx, v.peer, v.span.Lo))
-	}
-	lost := *v.lost
-	if lost && v.visits.noteGap(v.visitKey, here) {
-		// Others are likely to bear it out, and may reach a fellow first. One that is alone gets no second flag.
-		time.AfterFunc(lease.Term, v.visits.flag(v.span))
-	}
-	// The signers of a hand-over may be strangers here, so one peer's word will not do for that.
-	if lost && v.visits.corroborated(here) || e.Record != nil && v.held(at) {
-		return true, nil
+	// A hand-over could send readers anywhere, so none is taken. Its children's holders refile their records instead.
+	if e.Record != nil {
+		if voices := v.speaksFor(ctx); len(voices) > 0 {
+			v.visits.witnesses.show(v.peer.ID, voices, here)
+			if v.visits.witnesses.agreeOn(here) {
+				v.believed = true
+				return true, nil
+			}
+		}
+		if v.held(at) {
+			return true, nil
+		}
 	}
 	if v.lacking = v.lacking.plus(here); len(v.lacking) > wire.MaxLacking {
 		return false, errManyGaps
 	}
 	return false, nil
+}
+
+// speaksFor returns the places of a returning member, and of the missing members who have given it alibis.
+func (v *visitor) speaksFor(ctx context.Context) []ring.Position {
+	if v.voices == nil {
+		v.voices = new([]ring.Position)
+		if member := v.Overlay.Caller(v.peer); v.asked.Returning && v.isMember(ctx, member) {
+			for _, p := range append(v.missingSigners(v.peer.ID, v.asked.Alibis), member) {
+				*v.voices = append(*v.voices, v.Rules.Position(p))
+			}
+		}
+	}
+	return *v.voices
 }
 
 // lacks verifies an entry, unless we hold it or a later version.

@@ -13,7 +13,6 @@ import (
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/dht/lease"
-	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
@@ -24,8 +23,8 @@ import (
 const (
 	// answerWithin is how long a request waits for its comparison. Most are done by then.
 	answerWithin = 500 * time.Millisecond
-	// resultKept is how long a visitor has to ask for its result. gapsKept outlasts the pause between its visits.
-	resultKept, gapsKept = time.Minute, 3 * sweepEvery
+	// resultKept is how long a visitor has to ask for its result.
+	resultKept = time.Minute
 	// maxVisits bounds those that are kept, except of members of this peer's table and those that it has lost.
 	// A visitor needs one for each set that we are in.
 	// Keys are cheap, so the other visitors of one host count as one peer.
@@ -48,8 +47,6 @@ type visit struct {
 	failed  bool
 	// expires is zero until it is over.
 	expires time.Time
-	// gaps is where the visitor, a lost member, has shown entries that we lacked, in this visit or those before.
-	gaps spans
 }
 
 // visits is safe for concurrent use.
@@ -63,23 +60,18 @@ type visits struct {
 	// wentOnAlone says that it comes from a side that had started over, and has yet to restore what that saved.
 	wentOnAlone atomic.Bool
 	// unplaced is where it has returned with entries that no quorum is known to hold, but for outcome.shared.
-	unplaced atomic.Pointer[spans]
-	awaited  awaited
+	unplaced  atomic.Pointer[spans]
+	witnesses witnesses
 
 	mu  sync.Mutex
 	all map[visitKey]*visit
-	// copying are the spans that visitors' entries are being copied to, and arriving is their union.
-	copying  []span
-	arriving atomic.Pointer[spans]
 }
 
 func (r *Replica) startVisits() {
-	r.visits.begun, r.visits.returned, r.visits.all = make(chan func()), make(chan struct{}, 1), map[visitKey]*visit{}
-	r.visits.awaited.by, r.visits.sideChanged = store.Peek(r.Store, promisesIn), async.NewSignal()
-	r.visits.awaited.placeOf = r.Rules.Position
+	r.visits.begun, r.visits.returned, r.visits.sideChanged = make(chan func()), async.NewSignal(), async.NewSignal()
+	r.visits.all, r.visits.witnesses.by = map[visitKey]*visit{}, map[peerid.ID]witness{}
 	wire.AlibiMethod.Handle(r.Endpoint, r.serveAlibi)
 	wire.BringMethod.Handle(r.Endpoint, r.serveBring)
-	wire.LostMethod.Handle(r.Endpoint, r.serveLost)
 	wire.PresenceMethod.Handle(r.Endpoint, r.servePresence)
 	r.workers.Go(r.bringAfterReturns)
 	r.visits.sideChanged.Raise() // the last run may have ended before it had all
@@ -117,14 +109,10 @@ func (vs *visits) open(key visitKey, v *visit) bool {
 			own++
 		}
 	}
-	switch last := vs.all[key]; {
-	case own >= maxVisitsPerPeer, last == nil && len(vs.all) >= maxVisits && stranger:
+	last := vs.all[key]
+	isFull := own >= maxVisitsPerPeer || last == nil && len(vs.all) >= maxVisits && stranger
+	if isFull || last != nil && last.expires.IsZero() {
 		return false
-	case last == nil:
-	case last.expires.IsZero():
-		return false
-	default:
-		v.gaps = last.gaps
 	}
 	vs.all[key] = v
 	return true
@@ -134,61 +122,7 @@ func (vs *visits) close(v *visit, lacking spans, err error) {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
 	v.lacking, v.failed, v.expires = lacking, err != nil, time.Now().Add(resultKept)
-	if len(v.gaps) > 0 {
-		v.expires = time.Now().Add(gapsKept)
-	}
 	close(v.over)
-}
-
-func (vs *visits) forget(key visitKey) {
-	vs.mu.Lock()
-	defer vs.mu.Unlock()
-	delete(vs.all, key)
-}
-
-// noteGap records that a lost member has shown something in a span that we lack. It reports whether that is its first in the set.
-func (vs *visits) noteGap(key visitKey, gap span) (first bool) {
-	vs.mu.Lock()
-	defer vs.mu.Unlock()
-	first = true
-	for other, v := range vs.all {
-		first = first && (other.from != key.from || !v.gaps.overlaps(key.span))
-	}
-	v := vs.all[key]
-	if v.gaps = v.gaps.plus(gap); len(v.gaps) > wire.MaxLacking {
-		v.gaps = spans{key.span}
-	}
-	return first
-}
-
-// corroborated reports whether as many lost members as save a write have shown a gap in a span.
-func (vs *visits) corroborated(s span) bool {
-	vs.mu.Lock()
-	defer vs.mu.Unlock()
-	showing := map[peerid.ID]bool{}
-	for key, v := range vs.all {
-		if v.gaps.overlaps(s) {
-			showing[key.from] = true
-		}
-	}
-	return len(showing) >= ring.Quorum
-}
-
-// flag makes a span's answers partial until unflag is called.
-func (vs *visits) flag(s span) (unflag func()) {
-	change := func(to func() []span) {
-		vs.mu.Lock()
-		defer vs.mu.Unlock()
-		vs.copying = to()
-		vs.arriving.Store(new(spans{}.plus(vs.copying...)))
-	}
-	change(func() []span { return append(vs.copying, s) })
-	return func() {
-		change(func() []span {
-			i := slices.Index(vs.copying, s)
-			return slices.Delete(vs.copying, i, i+1)
-		})
-	}
 }
 
 func (vs *visits) firstUnplaced() (s span, found bool) {
@@ -196,11 +130,6 @@ func (vs *visits) firstUnplaced() (s span, found bool) {
 		return (*unplaced)[0], true
 	}
 	return s, false
-}
-
-func (vs *visits) flagged(p ring.Position) bool {
-	arriving := vs.arriving.Load()
-	return arriving != nil && arriving.overlaps(span{Lo: p, Hi: p})
 }
 
 // upToMember cuts a span off at the first member of its set.
@@ -212,14 +141,10 @@ func (r *Replica) upToMember(s span, set lease.Set) span {
 }
 
 func (r *Replica) serveBring(ctx context.Context, from peerid.Peer, request wire.Request[wire.Bring]) (wire.Reply[wire.Brought], error) {
-	r.hearRestorer(ctx, from, &request.Body)
 	asked := request.Body.Span
 	role := r.RoleAt(asked.Lo)
 	if !role.Reads || asked.Lo > asked.Hi {
 		return reply(role, request.Named, false, wire.Brought{}), nil
-	}
-	if request.Body.Elsewhere {
-		return reply(role, request.Named, true, wire.Brought{}), nil
 	}
 	key := visitKey{from.ID, r.upToMember(asked, role.Set)}
 	brought := wire.Brought{Done: from.ID == r.self}
@@ -244,7 +169,8 @@ func (r *Replica) receive(ctx context.Context, from peerid.Peer, key visitKey, a
 		if work, v = r.openVisit(ctx, from, key, asked.Visit); v == nil {
 			return wire.Brought{}
 		}
-		async.Send(work, r.visits.begun, func() { (&visitor{Replica: r, peer: from, visitKey: key}).run(work, v) })
+		comparer := &visitor{Replica: r, peer: from, visitKey: key, asked: asked}
+		async.Send(work, r.visits.begun, func() { comparer.run(work, v) })
 	}
 	select {
 	case <-v.over:

@@ -66,7 +66,6 @@ func (r *Replica) surveyStore() {
 func (s *sweeper) sweep() error {
 	s.refused = nil
 	s.handovers.noteMoved(nil)
-	s.eraseLapsedPromises()
 	now := s.table.Load().spans()
 	const remembered = int(spareFor/sweepEvery) + 1
 	s.inUse = append(s.inUse[max(len(s.inUse)-remembered+1, 0):], now)

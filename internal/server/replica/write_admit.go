@@ -124,7 +124,7 @@ func (g *gate) ruleOnNew(record *posting.Record, admit *wire.Admit, inDoubt bool
 	switch cutoff := cutoffAmong(g.storedCutoffs(record), record, admit.Unheard); {
 	case cutoff != nil:
 		return wire.Ruling{Verdict: wire.Superseded, Other: cutoff.Raw}
-	case inDoubt || g.r.awaitsRecordsOf(record.Author):
+	case inDoubt:
 		return wire.Ruling{Verdict: wire.Doubtful}
 	}
 	return wire.Ruling{Verdict: wire.Unknown}

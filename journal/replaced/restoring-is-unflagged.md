@@ -1,3 +1,5 @@
+Replaced by [copying from returners](../decisions/copying-from-returners.md), which leaves nothing to await.
+
 # Answers had no flag while posts were restored, and restoring ended after a day
 
 **Found by** a model-run reading of the code and the journal.

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -11,50 +13,64 @@ import (
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
 	"github.com/murmur-search/murmur/internal/proto/wire"
+	"github.com/murmur-search/murmur/internal/server/sieve"
 )
 
-// Replicas take no copies from a side that was away for under a day, so its members publish them anew.
-// So does any member that returns with copies which they refuse.
+// No reader looks in a child whose hand-over only a returning side had. So its holders file copies of its records under
+// their term's home, and visits bring those.
 
-// lostAmong returns the children that no hand-over leads to any more.
-func (r *Replica) lostAmong(ctx context.Context, children map[shard.Shard]posting.ID) (lost []shard.Shard) {
+// refile stores copies under the homes that they belong to.
+func (r *Replica) refile(entries []shard.Entry) error {
+	for batch := range slices.Chunk(entries, dropBatch) {
+		err := r.Store.Update(func(w store.Writer) error {
+			for i := range batch {
+				key, value := batch[i].Encode()
+				wins, _, err := against(w.Get(store.Postings, key[:]), &batch[i])
+				if err == nil && wins {
+					err = cmp.Or(w.Put(store.Postings, key[:], value), sieve.Forget(w, key))
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		for i := range batch {
+			r.index.Touch(batch[i].Key())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// refileLostChildren does so for those of some children that no hand-over leads to, and takes them off the list.
+// It returns the places of any that the store has no room to copy.
+func (r *Replica) refileLostChildren(children map[shard.Shard]posting.ID) (unfiled spans) {
 	for child, sample := range children {
-		if !r.leadsTo(ctx, shard.Shard{Home: child.Home}, child, sample) {
-			lost = append(lost, child)
+		home := shard.Shard{Home: child.Home}
+		if r.leadsTo(r.ctx, home, child, sample) || r.ctx.Err() != nil {
+			continue
+		}
+		delete(children, child)
+		entries, err := store.Read(r.Store, func(tx store.Reader) (entries []shard.Entry) {
+			descendShard(tx, child, posting.ID{}, shard.Top(), func(_ posting.ID, v shard.Value) bool {
+				if record, err := posting.Parse(bytes.Clone(v.Record())); err == nil {
+					entries = append(entries, shard.Entry{Shard: home, Record: record})
+				}
+				return true
+			})
+			return entries
+		})
+		if err != nil || r.refile(entries) != nil {
+			unfiled = unfiled.plus(span{Lo: child.Position(), Hi: child.Position()})
 		}
 	}
-	return lost
+	return unfiled
 }
 
-// tellHome says whether this peer has records for it that no visit would show. It reports whether most have heard.
-func (r *Replica) tellHome(at ring.Position, restoring bool, posts ...posting.ID) bool {
-	if len(posts) > wire.MaxLacking {
-		posts = nil
-	}
-	round := r.beginBring(wire.Bring{Span: span{Lo: at, Hi: at}, Restoring: restoring, Elsewhere: true, Posts: posts})
-	defer round.Close()
-	for round.Next() {
-		if answers := round.Answers(); len(answers) > 0 && len(answers) >= len(answers[0].Set) {
-			return true
-		}
-	}
-	return len(round.Answers()) >= ring.Quorum
-}
-
-func (r *Replica) tellHomes(homes []ring.Position, restoring bool) {
-	for _, at := range homes {
-		r.tellHome(at, restoring)
-	}
-}
-
-func spansOfShards(shards []shard.Shard) (all spans) {
-	for _, s := range shards {
-		all = all.plus(span{Lo: s.Position(), Hi: s.Position()})
-	}
-	return all
-}
-
-// restore does so for what this peer has in some spans.
+// restore writes what this peer has in some spans anew, on loans, to the terms that lack it.
 func (r *Replica) restore(ctx context.Context, lost spans) {
 	r.Courier.Restore(ctx, func(s shard.Shard) bool { return lost.overlaps(span{Lo: s.Position(), Hi: s.Position()}) })
 }

@@ -1,3 +1,5 @@
+Replaced by [copying from returners](../decisions/copying-from-returners.md), which leaves nothing to await.
+
 # A restorer's flag outlasted its day
 
 **Found by** `TestOneThatOnceWasOnASideOfThreeCannotPlantAPostLater`, which we first eased to allow the flag.

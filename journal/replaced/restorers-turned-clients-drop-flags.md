@@ -1,3 +1,5 @@
+Replaced by [copying from returners](../decisions/copying-from-returners.md), which leaves nothing to await.
+
 # Restorers that became clients ended their flags too early
 
 **Found by** an independent, model-run test on 24 processes.

@@ -1,3 +1,5 @@
+Replaced by [copying from returners](../decisions/copying-from-returners.md), which leaves nothing to await.
+
 # Two survivors of a side of three had nothing flagged
 
 **Found by** an independent, model-run test on 24 processes.

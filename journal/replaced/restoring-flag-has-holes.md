@@ -1,3 +1,5 @@
+Replaced by [copying from returners](../decisions/copying-from-returners.md), which leaves nothing to await.
+
 # Answers were whole while posts were still being restored
 
 **Found by** an independent, model-run test, and by [the fix](restoring-is-unflagged.md) that made the flag.

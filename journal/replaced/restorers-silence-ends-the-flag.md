@@ -1,3 +1,5 @@
+Replaced by [copying from returners](../decisions/copying-from-returners.md), which leaves nothing to await.
+
 # The flag of restoring ended half an hour after its restorers had gone silent
 
 **Found by** a model-run reading of [the fix that made the flag](restoring-flag-has-holes.md).
@@ -10,6 +12,6 @@
 
 **Cost.** If three restorers stay away and a fourth fills the gap, the shard is flagged for a day where it was for half an hour. A replica keeps where a gap was, not what it was. So it can be for a late term, if three upgraded holders are replaced before they are done.
 
-**Left.** The day's end is [that of any lost post](../../replaced/lost-post-flagged-for-a-day.md). The first visits took 2 s from when the sides met, in one run, and answers had no flag until then.
+**Left.** The day's end is [that of any lost post](lost-post-flagged-for-a-day.md). The first visits took 2 s from when the sides met, in one run, and answers had no flag until then.
 
 **Test.** `TestTheFlagOfRestoringOutlastsTheRestorersSilence` fails without the fix. `TestKnownBugAnswersAreWholeUntilAReturningSidesFirstVisits` shows the first moment after a heal.

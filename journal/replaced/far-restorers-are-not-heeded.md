@@ -1,3 +1,5 @@
+Replaced by [copying from returners](../decisions/copying-from-returners.md), which leaves nothing to await.
+
 # Whole answers lacked what members restored from beyond the replicas' tables
 
 **Found by** [the fix that made the flag](restoring-is-unflagged.md), which left it.

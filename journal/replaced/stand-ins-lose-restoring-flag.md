@@ -1,3 +1,5 @@
+Replaced by [copying from returners](../decisions/copying-from-returners.md), which leaves nothing to await.
+
 # Two crashes ended the flag of restoring
 
 **Found by** an independent, model-run test on 24 processes.
