@@ -25,30 +25,17 @@ func TestWhatMembersRestoreFromBeyondTheTablesIsFlagged(t *testing.T) {
 	})
 }
 
-func TestItTakesThreeMembersToFlagAShardFromAfar(t *testing.T) {
+func TestItTakesThreeMembersToBringAPostFromAfar(t *testing.T) {
 	withFarMembers(t, func(w *world, far []*device) {
-		strangers := w.addCrowd(4)
+		strangers, said := w.addCrowd(4), wire.Bring{Returning: true}
+		w.plantUnadmitted(append(strangers, far...))
 		w.start()
-		flags := func(callers ...*device) bool {
-			for range 2 {
-				for _, d := range callers {
-					w.visit(d, wordShard(), wire.Bring{Restoring: true, Elsewhere: true})
-				}
-				if _, partial := w.search(w.reader, word); partial {
-					return true
-				}
-				time.Sleep(2 * time.Second)
-			}
-			return false
+		if w.isHeeded(said, append(strangers, far[:2]...)...) {
+			w.Fatal("two members and some strangers are heeded")
 		}
-		if flags(append(strangers, far[:2]...)...) {
-			w.Fatal("two members and some strangers flag it")
+		if !w.isHeeded(said, far[2]) {
+			w.Fatal("three members are not")
 		}
-		if !flags(far[2]) {
-			w.Fatal("three members do not")
-		}
-		if w.visit(far[2], wordShard(), wire.Bring{Elsewhere: true}); flags() {
-			w.Error("the flag outlasts the restoring")
-		}
+		w.expectFlagUntilFound(word, 1, time.Minute)
 	})
 }

@@ -9,31 +9,33 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-func TestKnownBugThreeMembersFlagAShardBySayingThatTheyRestoreIt(t *testing.T) {
+func TestThreeMembersWhoBringNothingFlagNothing(t *testing.T) {
 	simulate(t, 12, func(w *world) {
 		w.start()
-		saved := w.publish(1)
-		time.Sleep(due)
+		if w.isHeeded(wire.Bring{Returning: true}, w.from(wordShard().Position())[8:11]...) {
+			w.Error("the word is flagged")
+		}
+	})
+}
+
+// A stored post shows no admission, and three members can have saved one among themselves.
+func TestKnownBugThreeMembersBringAPostThatWasNeverAdmitted(t *testing.T) {
+	simulate(t, 12, func(w *world) {
 		liars := w.from(wordShard().Position())[8:11]
-		for _, d := range liars[:2] {
-			w.visit(d, wordShard(), wire.Bring{Restoring: true, Elsewhere: true})
+		w.plantUnadmitted(liars)
+		w.start()
+		if w.isHeeded(wire.Bring{Returning: true}, liars[:2]...) {
+			w.Fatal("two members are heeded")
 		}
-		w.expect(saved)
-		for range 5 {
-			time.Sleep(time.Minute)
-			for _, d := range liars {
-				w.visit(d, wordShard(), wire.Bring{Restoring: true, Elsewhere: true})
-			}
-		}
-		w.check(w.silentlyWrong(saved))
 		knownbug.Always(w.T, func() error {
-			if _, partial := w.search(w.reader, word); partial {
-				return errors.New("the word is flagged after five minutes in which they have brought nothing")
+			if w.isHeeded(wire.Bring{Returning: true}, liars[2]) {
+				return errors.New("the replicas copy a post that no gate has admitted")
 			}
 			return nil
 		})
@@ -76,20 +78,16 @@ func TestThirteenHostsTakeNoMembersPlaceForVisitors(t *testing.T) {
 	})
 }
 
-// TestTheFlagOfRestoringOutlastsTheRestorersSilence bounds it by a day.
-func TestKnownBugRestorersThatStayAwayLeaveTheirShardFlagged(t *testing.T) {
+func TestReturnersThatLeaveAgainLeaveTheirPostsAndNoFlag(t *testing.T) {
 	simulate(t, 12, func(w *world) {
+		returners := w.from(wordShard().Position())[8:11]
+		post := must(w.writersKey().Post(time.Now().Add(-time.Hour), word))
+		w.plantFromOwnSide(returners, shard.Entry{Shard: wordShard(), Record: post})
 		w.start()
-		for _, d := range w.from(wordShard().Position())[8:11] {
-			w.visit(d, wordShard(), wire.Bring{Restoring: true, Elsewhere: true})
+		time.Sleep(due)
+		for _, d := range returners {
 			w.check(d.Close())
 		}
-		time.Sleep(5 * time.Minute)
-		knownbug.Always(w.T, func() error {
-			if _, partial := w.search(w.reader, word); partial {
-				return errors.New("the word is flagged five minutes after they have gone")
-			}
-			return nil
-		})
+		w.expectFlagUntilFound(word, 1, time.Minute)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -56,6 +57,26 @@ func (w *world) visit(from *device, in shard.Shard, said wire.Bring) {
 	}
 }
 
+// plantUnadmitted gives some peers a post of the word that its replicas lack.
+func (w *world) plantUnadmitted(peers []*device) {
+	w.plant(peers, shard.Entry{Shard: wordShard(), Record: must(w.writersKey().Post(time.Now().Add(-time.Hour), word))})
+}
+
+// isHeeded has some peers visit the word's replicas, and reports whether that flags it or adds a post.
+func (w *world) isHeeded(said wire.Bring, visitors ...*device) bool {
+	for range 2 {
+		for _, d := range visitors {
+			said.Visit = rand.Uint32()
+			w.visit(d, wordShard(), said)
+		}
+		if found, partial := w.search(w.reader, word); partial || len(found) > 0 {
+			return true
+		}
+		time.Sleep(2 * time.Second)
+	}
+	return false
+}
+
 func TestALostLaneFlagsItsHomeThoughNoHolderOfThatReturns(t *testing.T) {
 	simulate(t, 8, func(w *world) {
 		w.rules.Period = time.Minute
@@ -69,53 +90,31 @@ func TestALostLaneFlagsItsHomeThoughNoHolderOfThatReturns(t *testing.T) {
 	})
 }
 
-func TestALaneThatIsBeingRestoredIsNotFolded(t *testing.T) {
-	simulate(t, 8, func(w *world) {
-		lanes := anHourAgo(shard.LaneDepth, 2)
-		lane := wordShard().Child(lanes, lanes.Range.Start)
-		w.start()
-		folds := func() bool {
-			request := wire.Request[wire.Fold]{Body: wire.Fold{Shard: lane}}
-			return must(wire.FoldMethod.Call(w.ctx, w.reader.Client().Endpoint, w.replicas(lane)[0].peer(), request)).Serving
-		}
-		before := folds()
-		for _, d := range w.from(lane.Position())[5:8] {
-			w.visit(d, lane, wire.Bring{Restoring: true, Elsewhere: true})
-		}
-		if !before || folds() {
-			w.Errorf("it is folded before: %t, and meanwhile: %t", before, folds())
-		}
-	})
-}
-
 // The neighbours' keys sign what they would on a side that had started over with everybody on it.
-func TestAlibisOfMembersWhoWereNotMissingFlagNothing(t *testing.T) {
+func TestAlibisOfMembersWhoWereNotMissingBringNothing(t *testing.T) {
 	simulate(t, 12, func(w *world) {
-		w.start()
 		far := w.from(wordShard().Position())[8:11]
-		liar, said := far[0], wire.Bring{Restoring: true, Elsewhere: true}
+		liar, said := far[0], wire.Bring{Returning: true}
+		w.plantUnadmitted(far[:1])
+		w.start()
 		for _, d := range far[1:] {
 			alibi := wire.Alibi{By: d.peer(), At: time.Now().Unix()}
 			alibi.Signature = ed25519.Sign(d.Key, alibi.Message(w.rules.ID(), liar.peer().ID))
 			forged := wire.Alibi{By: d.peer(), At: alibi.At + 3600, Signature: alibi.Signature}
 			said.Alibis = append(said.Alibis, alibi, forged)
 		}
-		flags := func() bool {
-			w.visit(liar, wordShard(), said)
-			_, partial := w.search(w.reader, word)
-			return partial
-		}
-		if time.Sleep(time.Minute); flags() {
+		heeded := func() bool { return w.isHeeded(said, liar) }
+		if time.Sleep(time.Minute); heeded() {
 			w.Fatal("members who are present bear a liar out")
 		}
-		if w.stopInTurn(far[1:]); flags() {
+		if w.stopInTurn(far[1:]); heeded() {
 			w.Fatal("members who left later bear a liar out")
 		}
 		for i, d := range far[1:] {
 			late := &said.Alibis[2*i+1]
 			late.Signature = ed25519.Sign(d.Key, late.Message(w.rules.ID(), liar.peer().ID))
 		}
-		if !flags() {
+		if !heeded() {
 			w.Error("members who were missing bear nobody out")
 		}
 	})

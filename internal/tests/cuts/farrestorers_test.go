@@ -10,8 +10,8 @@ import (
 	"github.com/murmur-search/murmur/internal/node"
 )
 
-// No replica of the word has known the three, so none can tell by itself whether they were members, or are away.
-func TestRestorersThatOnlyTheirNeighboursKnowAreAwaitedForADay(t *testing.T) {
+// No replica of the word has known the three, so none can tell by itself whether they were members.
+func TestClientsThatOnlyTheirNeighboursKnowBringTheirPost(t *testing.T) {
 	Long(t)
 	withoutLoans(t, 14, func(c *Calendar) {
 		ranked := c.RankedAt("beacon")
@@ -32,11 +32,8 @@ func TestRestorersThatOnlyTheirNeighboursKnowAreAwaitedForADay(t *testing.T) {
 			c.T.Fatal("a whole answer lacks what they restore")
 		}
 		c.KillAll(restorers)
-		if time.Sleep(35 * time.Minute); c.WrongAnswers(reader, []string{"beacon"}, 1) > 0 {
-			c.T.Fatal("a whole answer lacks what they have taken away")
+		if time.Sleep(time.Minute); len(c.FindAll(reader, "beacon", 10)) == 0 {
+			c.T.Fatal("they have taken it away")
 		}
-		c.RunFor(25 * time.Hour)
-		time.Sleep(16 * time.Minute) // the longest pause between two sweeps
-		c.Expect("beacon")
 	})
 }

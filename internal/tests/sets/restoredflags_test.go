@@ -1,13 +1,14 @@
 package sets_test
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
@@ -56,29 +57,22 @@ func TestWhatTwoOfThreeRestoreIsFlagged(t *testing.T) {
 	})
 }
 
-// The longer restoring takes, the rarer are the visits that would tell the replicas again.
-func TestTheFlagOfRestoringOutlastsRestartsAndReachesLiveSearches(t *testing.T) {
+func TestALiveSearchLearnsOfWhatASideBringsAndRestartsKeepIt(t *testing.T) {
 	inSecession(t, func(s *secession) {
 		_, posts := s.saveAPage()
-		reader := s.rest[len(s.rest)-1]
-		stream := s.Watch(reader, "west")
+		stream := s.Watch(s.rest[len(s.rest)-1], "west")
 		s.noLoans.Store(true)
 		s.meet()
 		time.Sleep(3 * time.Minute)
 		stream.Mu.Lock()
 		s.T.Log(stream.Said)
-		if n := len(stream.Said); n == 0 || stream.Said[n-1] != "unavailable" {
+		if !slices.Contains(stream.Said, "unavailable") {
 			s.T.Errorf("a live search has said %q", stream.Said)
 		}
 		stream.Mu.Unlock()
-		s.RunFor(3 * time.Hour)
-		time.Sleep(time.Minute)
 		s.RestartWith(s.rest[:overlay.RoutePeers], 2*Due, nil)
-		for range 20 {
-			if time.Sleep(2 * time.Second); s.WrongAnswers(reader, []string{"west"}, len(posts)) > 0 {
-				s.T.Fatal("a whole answer lacks posts")
-			}
-		}
+		time.Sleep(time.Minute)
+		s.Expect("west", posts...)
 	})
 }
 
@@ -94,6 +88,8 @@ func (s *secession) saveAPage() (key string, posts []api.Receipt) {
 
 func TestRestoringGoesOnAfterADay(t *testing.T) {
 	inSecession(t, func(s *secession) {
+		s.crashes = 2
+		s.noAlibis.Store(true)
 		_, posts := s.saveAPage()
 		s.noLoans.Store(true)
 		s.meet()
@@ -109,36 +105,6 @@ func TestRestoringGoesOnAfterADay(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		s.Expect("west", posts...)
 	})
-}
-
-func TestTheFlagOfRestoringOutlastsTheRestorersSilence(t *testing.T) {
-	for name, end := range map[string]func(*secession, []api.Receipt){
-		"one returns": func(s *secession, posts []api.Receipt) {
-			s.noLoans.Store(false)
-			s.Start(s.side[0])
-			time.Sleep(fewRestoredIn)
-			s.Expect("west", posts...)
-		},
-		"a day passes": func(s *secession, _ []api.Receipt) {
-			s.RunFor(25 * time.Hour)
-			time.Sleep(3 * time.Minute)
-			s.Expect("west")
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inSecession(t, func(s *secession) {
-				_, posts := s.saveAPage()
-				s.noLoans.Store(true)
-				s.meet()
-				time.Sleep(time.Minute)
-				s.KillAll(s.side)
-				if time.Sleep(35 * time.Minute); s.WrongAnswers(s.rest[0], []string{"west"}, len(posts)) > 0 {
-					s.T.Fatal("a whole answer lacks posts")
-				}
-				end(s, posts)
-			})
-		})
-	}
 }
 
 func TestAMemberThatHasBecomeAClientRestoresItsLastCopies(t *testing.T) {
@@ -159,31 +125,23 @@ func TestAMemberThatHasBecomeAClientRestoresItsLastCopies(t *testing.T) {
 	})
 }
 
-// replaceReplicas has some of the word's replicas crash in turn while its restorers are away.
-// It returns an error if a whole answer then lacks posts.
-func (s *secession) replaceReplicas(crashes int) error {
-	_, posts := s.saveAPage()
-	s.noLoans.Store(true)
-	s.meet()
-	time.Sleep(time.Minute)
-	s.KillAll(s.side)
-	time.Sleep(time.Minute)
-	for _, replica := range s.rest[:crashes] {
-		s.Kill(replica)
-		for range 60 {
-			if time.Sleep(time.Second); s.WrongAnswers(s.rest[len(s.rest)-1], []string{"west"}, len(posts)) > 0 {
-				return errors.New("a whole answer lacks posts")
+func TestASidesPostsOutlastItAndAllOfTheirReplicas(t *testing.T) {
+	inSecession(t, func(s *secession) {
+		_, posts := s.saveAPage()
+		s.noLoans.Store(true)
+		s.meet()
+		time.Sleep(time.Minute)
+		s.KillAll(s.side)
+		time.Sleep(time.Minute)
+		for _, replica := range s.rest[:ring.Replicas] {
+			s.Kill(replica)
+			for range 60 {
+				if time.Sleep(time.Second); s.WrongAnswers(s.rest[len(s.rest)-1], []string{"west"}, len(posts)) > 0 {
+					s.T.Fatal("a whole answer lacks posts")
+				}
 			}
 		}
-	}
-	return nil
-}
-
-func TestTheFlagOfRestoringOutlastsAllOfItsReplicas(t *testing.T) {
-	inSecession(t, func(s *secession) {
-		if err := s.replaceReplicas(5); err != nil {
-			s.T.Fatal(err)
-		}
+		s.Expect("west", posts...)
 	})
 }
 

@@ -32,8 +32,8 @@ type secession struct {
 	heal       func()
 	// crashes is how many of the side never meet the rest.
 	crashes int
-	// noLoans holds restoring up.
-	noLoans atomic.Bool
+	// noLoans holds restoring up, and noAlibis leaves a lone survivor nothing else.
+	noLoans, noAlibis atomic.Bool
 }
 
 func inSecession(t *testing.T, test func(*secession)) {
@@ -43,7 +43,7 @@ func inSecession(t *testing.T, test func(*secession)) {
 		c.Tune = func(cfg *node.Config) {
 			c.SetClock(cfg)
 			cfg.Intercept = func(_ context.Context, code uint8, _ peerid.Peer, _ any, next func() (any, error)) (any, error) {
-				if code == wire.LendMethod.Code && s.noLoans.Load() {
+				if code == wire.LendMethod.Code && s.noLoans.Load() || code == wire.AlibiMethod.Code && s.noAlibis.Load() {
 					return nil, transport.ErrBusy
 				}
 				return next()
@@ -72,7 +72,7 @@ func (s *secession) partForADay() {
 	s.part()
 	s.RunFor(25 * time.Hour)
 	time.Sleep(2 * time.Minute)
-	s.crashes = 2 // three that were away for so long would be believed
+	s.crashes = 2
 }
 
 // meet takes the writer away first, so that it cannot look again.
