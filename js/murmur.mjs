@@ -169,6 +169,7 @@ function forThisRun() {
  * @param {CryptoKeyPair} [options.keys] an Ed25519 key pair, with which to write
  * @param {Memory} [options.memory] keeps the newest version of each profile seen. The default is localStorage, if any.
  * @param {string} [options.second] another operator's gateway. Writes go through both, and are saved once both say so.
+ * @returns {Promise<Gateway>}
  */
 export async function connect(url, { network, keys, second, memory = globalThis.localStorage ?? forThisRun() } = {}) {
   const base = url.replace(/\/+$/, "");
@@ -534,7 +535,9 @@ export class Gateway {
   async #bearersOf(name) {
     const maxPages = 6; // a peer refuses a name that over a hundred bear
     const keys = [];
-    for (let page = 0, cursor; page < maxPages; page++) {
+    /** @type {string | undefined} */
+    let cursor;
+    for (let page = 0; page < maxPages; page++) {
       const answer = await withinTheRate(() => this.#get("/v1/people", { q: name, cursor }));
       const profiles = await this.#profiles(answer.results);
       const exact = profiles.filter(({ username }) => fold(username) === name);

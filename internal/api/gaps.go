@@ -38,3 +38,6 @@ func (a *Answer[T]) Gap() (until time.Time, kind GapKind) {
 	}
 	return until, kind
 }
+
+// IsPartial returns Partial, for code that takes answers of any kind.
+func (a Answer[T]) IsPartial() bool { return a.Partial }

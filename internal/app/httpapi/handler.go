@@ -38,7 +38,7 @@ type Route func(*http.Request) (status int, body any, err error)
 type handler struct {
 	Config
 	mux     *http.ServeMux
-	metrics metrics
+	metrics *metrics
 	// followers holds one element for each live search.
 	followers chan struct{}
 	// streams ends when the server stops, which would otherwise wait for live searches for ever.
@@ -48,6 +48,11 @@ type handler struct {
 // Handler returns the API without a server around it.
 func Handler(config Config) http.Handler { return newHandler(config) }
 
+// InProcess returns the API for a caller in the peer's own process, which needs no token and no guard against sites.
+func InProcess(peer api.Peer) http.Handler {
+	return http.HandlerFunc(newHandler(Config{Peer: peer}).dispatch)
+}
+
 func newBareHandler(config Config) *handler {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
@@ -55,6 +60,7 @@ func newBareHandler(config Config) *handler {
 	return &handler{
 		Config:    config,
 		mux:       http.NewServeMux(),
+		metrics:   new(metrics),
 		followers: make(chan struct{}, maxFollowers),
 		streams:   context.Background(),
 	}
@@ -184,7 +190,7 @@ func (h *handler) asJSON(route Route) http.HandlerFunc {
 		if err != nil {
 			status = h.fail(w, r, err)
 		}
-		h.metrics.observe(r.Pattern, status, time.Since(began))
+		h.metrics.observe(r.Pattern, status, body, time.Since(began))
 	}
 }
 

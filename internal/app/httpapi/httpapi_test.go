@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -40,6 +41,10 @@ func (p *scriptedPeer) Publish(_ context.Context, draft api.Draft) (api.Receipt,
 
 func (p *scriptedPeer) Search(context.Context, api.Request) (api.Answer[api.Post], error) {
 	return api.Answer[api.Post]{}, p.err
+}
+
+func (p *scriptedPeer) People(_ context.Context, request api.Request) (api.Answer[api.Profile], error) {
+	return api.Answer[api.Profile]{Partial: request.Query == "far"}, p.err
 }
 
 func (p *scriptedPeer) Watch(ctx context.Context, _ api.Request) iter.Seq2[api.Event, error] {
@@ -253,10 +258,19 @@ func TestFollowersAreBounded(t *testing.T) {
 func TestMetrics(t *testing.T) {
 	c := listen(t, &scriptedPeer{}).Client()
 	request(t, c, "POST /v1/posts", `{`, nil)
+	gateway := Public(t.Context(), Config{Peer: &scriptedPeer{}}, func(*http.Request) (func(), error) {
+		return func() {}, nil
+	})
+	for _, query := range []string{"far", "near", "far"} {
+		request(t, c, "GET /v1/people?q="+query, "", nil)
+	}
+	gateway.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/v1/people?q=near", nil))
 	got := request(t, c, "GET /metrics", "", nil).body
 	for _, line := range []string{
 		"murmur_ready 1", "murmur_postings 7", `murmur_problem{code="clock"} 1`,
 		`murmur_api_request_seconds_count{route="POST /v1/posts",status="400"} 1`,
+		`murmur_api_partial_answers_total{route="GET /v1/people"} 2`,
+		`murmur_gateway_partial_answers_total{route="GET /v1/people"} 0`,
 	} {
 		if !strings.Contains(got, "\n"+line+"\n") {
 			t.Errorf("no line %s in\n%s", line, got)

@@ -16,13 +16,20 @@ import (
 // waitBuckets are upper bounds in seconds, placed around the waits that Murmur aims for.
 var waitBuckets = [...]float64{0.01, 0.05, 0.1, 0.2, 0.4, 0.8, 2, 5}
 
+var bit = map[bool]int{true: 1}
+
 // metrics times the API's requests. Prometheus's text format is written directly, because its
 // client library would add 0.65 MiB to every peer's memory for the sake of a dozen numbers.
 type metrics struct {
 	mu sync.Mutex
 	// waits is keyed by its labels, a route and a status, so it is bounded.
 	waits map[string]*histogram
+	// partial counts the flagged answers of each route that has given any answer.
+	partial map[string]uint64
 }
+
+// gatewayMetrics are those of the process's gateway. Its callers may not read them, so the local API serves them.
+var gatewayMetrics metrics
 
 type histogram struct {
 	atMost  [len(waitBuckets)]uint64
@@ -30,12 +37,15 @@ type histogram struct {
 	seconds float64
 }
 
-func (m *metrics) observe(route string, status int, wait time.Duration) {
+func (m *metrics) observe(route string, status int, body any, wait time.Duration) {
 	labels := fmt.Sprintf(`route=%q,status="%d"`, route, status)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.waits == nil {
-		m.waits = map[string]*histogram{}
+		m.waits, m.partial = map[string]*histogram{}, map[string]uint64{}
+	}
+	if answer, is := body.(interface{ IsPartial() bool }); is && status == http.StatusOK {
+		m.partial[route] += uint64(bit[answer.IsPartial()])
 	}
 	h := m.waits[labels]
 	if h == nil {
@@ -51,11 +61,16 @@ func (m *metrics) observe(route string, status int, wait time.Duration) {
 	}
 }
 
-func (m *metrics) write(out *bytes.Buffer) {
-	const name = "murmur_api_request_seconds"
-	describe(out, name, "histogram", "Time to answer a request of the local API.")
+func (m *metrics) write(out io.Writer, prefix string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	name := prefix + "_partial_answers_total"
+	describe(out, name, "counter", "Answers that were flagged partial.")
+	for _, route := range slices.Sorted(maps.Keys(m.partial)) {
+		fmt.Fprintf(out, "%s{route=%q} %d\n", name, route, m.partial[route])
+	}
+	name = prefix + "_request_seconds"
+	describe(out, name, "histogram", "Time to answer a request.")
 	for _, labels := range slices.Sorted(maps.Keys(m.waits)) {
 		h := m.waits[labels]
 		for i, bound := range waitBuckets {
@@ -78,7 +93,8 @@ func (h *handler) serveMetrics(w http.ResponseWriter, r *http.Request) {
 func (h *handler) sendMetrics(w http.ResponseWriter, status api.Status) {
 	var out bytes.Buffer
 	writeStatusMetrics(&out, status)
-	h.metrics.write(&out)
+	h.metrics.write(&out, "murmur_api")
+	gatewayMetrics.write(&out, "murmur_gateway")
 	w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
 	_ = send(w, out.String()) // fails only when the client has gone
 }
@@ -88,7 +104,6 @@ func writeStatusMetrics(out io.Writer, status api.Status) {
 		describe(out, name, kind, help)
 		fmt.Fprintln(out, name, value)
 	}
-	bit := map[bool]int{true: 1}
 	single("murmur_ready", "gauge", "1 if the peer can search and publish.", bit[status.Ready])
 	single("murmur_storing", "gauge", "1 if the peer has caught up and stores shards.", bit[status.Role == api.Storing])
 	single("murmur_neighbours", "gauge", "Live storing peers in this peer's neighbourhood.", status.Neighbours)

@@ -18,7 +18,7 @@ type Admit func(*http.Request) (done func(), err error)
 // Public returns the part of the API that needs no token, with config.Routes. Live searches last until ctx ends.
 func Public(ctx context.Context, config Config, admit Admit) http.Handler {
 	h := newBareHandler(config)
-	h.streams = ctx
+	h.streams, h.metrics = ctx, &gatewayMetrics
 	for pattern, route := range h.peerRoutes() {
 		if slices.Contains(publicRoutes, pattern) {
 			h.serveRoute(pattern, route)
@@ -33,7 +33,8 @@ func Public(ctx context.Context, config Config, admit Admit) http.Handler {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		done, err := admit(r)
 		if err != nil {
-			h.fail(w, r, err)
+			_, route := h.mux.Handler(r)
+			h.metrics.observe(route, h.fail(w, r, err), nil, 0)
 			return
 		}
 		defer done()

@@ -38,12 +38,32 @@ func (r upnpRouter) add(ctx context.Context, inner, outer uint16) (grant, error)
 	ctx, cancel := context.WithTimeout(ctx, upnpTime)
 	defer cancel()
 	err := r.addFor(ctx, inner, outer, lease)
-	if _, refused := errors.AsType[*soap.SOAPFaultError](err); refused {
+	// Some routers refuse to renew a live mapping. Only one that leads here is removed, since any device may remove any.
+	if isRefusal(err) && r.leadsHere(ctx, inner, outer) && r.remove(ctx, inner, outer) == nil {
+		err = r.addFor(ctx, inner, outer, lease)
+	}
+	if isRefusal(err) {
 		// Another device of the home may have that port, and UPnP offers no other.
 		outer = firstDynamicPort + rand.N[uint16](dynamicPorts)
 		err = r.addFor(ctx, inner, outer, lease)
 	}
 	return grant{outer, lease}, err
+}
+
+func isRefusal(err error) bool {
+	_, refused := errors.AsType[*soap.SOAPFaultError](err)
+	return refused
+}
+
+// outerPort names a mapping.
+type outerPort struct{ NewRemoteHost, NewExternalPort, NewProtocol string }
+
+func udpPort(outer uint16) *outerPort { return &outerPort{"", fmt.Sprint(outer), "UDP"} }
+
+func (r upnpRouter) leadsHere(ctx context.Context, inner, outer uint16) bool {
+	var reply struct{ NewInternalPort, NewInternalClient string }
+	err := r.client.PerformActionCtx(ctx, r.kind, "GetSpecificPortMappingEntry", udpPort(outer), &reply)
+	return err == nil && reply.NewInternalPort == fmt.Sprint(inner) && reply.NewInternalClient == r.host.String()
 }
 
 // addFor takes a lease of zero to have no end.
@@ -64,6 +84,5 @@ func (r upnpRouter) addFor(ctx context.Context, inner, outer uint16, lasts time.
 }
 
 func (r upnpRouter) remove(ctx context.Context, _, outer uint16) error {
-	request := struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{"", fmt.Sprint(outer), "UDP"}
-	return r.client.PerformActionCtx(ctx, r.kind, "DeletePortMapping", &request, nil)
+	return r.client.PerformActionCtx(ctx, r.kind, "DeletePortMapping", udpPort(outer), nil)
 }

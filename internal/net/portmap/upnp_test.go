@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/murmur-search/murmur/internal/lab/long"
@@ -166,5 +167,24 @@ func TestAnotherPortIsTakenOnlyIfTheRouterRefusesTheFirst(t *testing.T) {
 	}}
 	if granted, err := refuses.ask(t); err != nil || granted.outer < firstDynamicPort {
 		t.Errorf("it was granted %v: %v", granted, err)
+	}
+}
+
+func TestAMappingThatARouterRefusesToRenewKeepsItsPortIfItIsOurs(t *testing.T) {
+	for holder, isKept := range map[string]bool{"127.0.0.1": true, "127.0.0.2": false} {
+		var removed atomic.Bool
+		d := device{quirk: func(w http.ResponseWriter, a action) bool {
+			switch a.XMLName.Local {
+			case "GetSpecificPortMappingEntry":
+				return answer(w, `<Response><NewInternalPort>7707</NewInternalPort>`+
+					`<NewInternalClient>`+holder+`</NewInternalClient></Response>`)
+			case "DeletePortMapping":
+				removed.Store(true)
+			}
+			return a.adds() && a.NewExternalPort == 7707 && !removed.Load() && refuse(w, "718")
+		}}
+		if granted, err := d.ask(t); err != nil || (granted.outer == 7707) != isKept || removed.Load() != isKept {
+			t.Errorf("with a mapping to %s it was granted %v, and removed that: %v; %v", holder, granted, removed.Load(), err)
+		}
 	}
 }
