@@ -37,10 +37,9 @@ type visitor struct {
 	asked wire.Bring
 	// voices are the places of the members for whom it speaks. They are looked into at the first gap.
 	voices *[]ring.Position
-	// believed says that it has shown something that we take on their word.
-	believed bool
-	lacking  spans
-	unflag   func()
+	// believed is where we take records on their word.
+	believed, lacking spans
+	unflag            func()
 }
 
 func (v *visitor) run(ctx context.Context, result *visit) {
@@ -57,9 +56,7 @@ func (v *visitor) run(ctx context.Context, result *visit) {
 	if err != nil {
 		v.Log.Debug("comparing with a visitor failed", "peer", v.peer, "error", err)
 	}
-	if err == nil || v.believed {
-		witnesses.compared(v.peer.ID, v.span, err != nil)
-	}
+	witnesses.compared(v.peer.ID, v.span, v.believed, err != nil)
 	if v.visits.close(result, v.lacking, err); v.unflag != nil {
 		async.Sleep(v.ctx, lease.Term) // by then the fellows have it too
 		v.unflag()
@@ -156,7 +153,7 @@ func (v *visitor) fetch(ctx context.Context, request wire.Fetch) (last shard.Key
 			taken = append(taken, e)
 		}
 	}
-	if v.believed && v.unflag == nil {
+	if len(v.believed) > 0 && v.unflag == nil {
 		// Readers outvote one flag, and yet show its entries. The visitor's round first reaches the fellows, who then flag too.
 		if v.unflag = v.visits.witnesses.flag(v.span); !async.Sleep(ctx, quorum.RoundTime) {
 			return last, 0, ctx.Err()
@@ -180,7 +177,9 @@ func (v *visitor) weigh(ctx context.Context, e *shard.Entry) (take bool, err err
 		if voices := v.speaksFor(ctx); len(voices) > 0 {
 			v.visits.witnesses.show(v.peer.ID, voices, here)
 			if v.visits.witnesses.agreeOn(here) {
-				v.believed = true
+				if v.believed = v.believed.plus(here); len(v.believed) > wire.MaxLacking {
+					v.believed = spans{v.span}
+				}
 				return true, nil
 			}
 		}

@@ -73,6 +73,8 @@ func (r *Replica) startVisits() {
 	wire.AlibiMethod.Handle(r.Endpoint, r.serveAlibi)
 	wire.BringMethod.Handle(r.Endpoint, r.serveBring)
 	wire.PresenceMethod.Handle(r.Endpoint, r.servePresence)
+	r.visits.witnesses.newlyCopied = async.NewSignal()
+	r.workers.Go(r.restoreCopied)
 	r.workers.Go(r.bringAfterReturns)
 	r.visits.sideChanged.Raise() // the last run may have ended before it had all
 	r.workers.Go(r.gatherAlibis)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/proto/wire"
@@ -37,6 +38,9 @@ type witnesses struct {
 	by map[peerid.ID]witness
 	// copying are the spans to which records are being copied.
 	copying []span
+	// copied is where that has been done since restoreCopied last looked, and newlyCopied wakes that.
+	copied      spans
+	newlyCopied async.Signal
 	// flagged is the union of those, and of all that is uncopied.
 	flagged atomic.Pointer[spans]
 }
@@ -80,18 +84,33 @@ func (ws *witnesses) agreeOn(gap span) bool {
 }
 
 // compared follows the end of a comparison with a member. One that failed while it copied leaves its gaps flagged.
-func (ws *witnesses) compared(member peerid.ID, s span, cutShort bool) {
+func (ws *witnesses) compared(member peerid.ID, s span, copied spans, failed bool) {
 	ws.change(func() {
-		w, known := ws.by[member]
-		if !known {
-			return
+		if len(copied) > 0 {
+			ws.copied = ws.copied.plus(copied...)
+			ws.newlyCopied.Raise()
 		}
-		if w.uncopied = w.uncopied.minus(s); cutShort {
+		w, known := ws.by[member]
+		switch {
+		case !known:
+			return
+		case !failed:
+			w.uncopied = w.uncopied.minus(s)
+		case len(copied) > 0:
 			w.uncopied, w.heard = w.uncopied.plus(w.gaps.within(spans{s})...), time.Now()
 			time.AfterFunc(gapsKept, func() { ws.change(func() {}) })
 		}
 		ws.by[member] = w
 	})
+}
+
+// restoreCopied writes what returners have brought to its other terms, whose own holders may not have returned.
+func (r *Replica) restoreCopied() {
+	for ws := &r.visits.witnesses; async.Await(r.ctx, ws.newlyCopied) && async.Sleep(r.ctx, mergeTime); {
+		var copied spans
+		ws.change(func() { copied, ws.copied = ws.copied, nil })
+		r.restore(r.ctx, copied)
+	}
 }
 
 // flag makes a span's answers partial until unflag is called.
