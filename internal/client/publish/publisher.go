@@ -169,6 +169,7 @@ func (p *Publisher) post(ctx context.Context, post *posting.Record, origin Origi
 	replaced := receipt.ID != post.ID.String()
 	ended := receipt.State == api.Saved && !origin.Lost || receipt.State == api.Deleted
 	if err == nil && (replaced || ended || p.Undelivered(post.ID) != nil) {
+		p.lookAgain(p.Current(post.ID))
 		if alongside != nil {
 			err = p.Store.Update(alongside)
 		}

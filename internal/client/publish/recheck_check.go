@@ -51,18 +51,15 @@ func (w *writing) noteSite(round *quorum.Round[wire.Written]) {
 	w.sites = append(slices.DeleteFunc(w.sites, func(s recheck.Site) bool { return s.Shard == site.Shard }), site)
 }
 
-// takeCheck gives the sites away, so that a disk which has no room for them can still end the write at the next try.
-func (j *job) takeCheck() check {
+func (j *job) newCheck() check {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	plan := recheck.NewPlan(j.sites)
-	j.sites = nil
-	return check{j.Record, j.Verifier.Now().UnixMicro(), plan, j.Admission, *j.caution.Load()}
+	return check{j.Record, j.Verifier.Now().UnixMicro(), recheck.NewPlan(j.sites), j.Admission, *j.caution.Load()}
 }
 
 // keepCheck is for a write that has no task in the outbox.
 func (j *job) keepCheck() {
-	_ = j.update(j.takeCheck().begin) // it is saved all the same
+	_ = j.update(j.newCheck().begin) // it is saved all the same
 	j.checker.added.Raise()
 }
 
@@ -78,22 +75,28 @@ func (c check) begin(w store.Writer) error {
 			return nil
 		}
 	}
-	// A check lasts long, so it must not come out of the reserve, nor take the room of new posts.
 	put := func(w store.Writer) error { return c.put(w, record.ID) }
-	if err := errors.Join(eraseCheck(w, record.ID), w.IfRoom(put)); err != nil {
-		return err
+	if record.Kind == posting.Tombstone || record.IsRemoval() { // whose check must not come out of the reserve
+		return errors.Join(eraseCheck(w, record.ID), w.IfRoom(put))
 	}
-	// The first looks matter most, so late ones make room for them.
-	for n := 0; n < maxChecks && len(c.Plan.Sites) > 0 && w.Get(store.Meta, checkKey(record.ID)) == nil; n++ {
-		late, found := firstAppointment(w, true, new(sync.Map))
-		if !found {
-			break
-		}
-		if err := errors.Join(eraseCheck(w, late.id), w.IfRoom(put)); err != nil {
-			return err
-		}
+	return put(w)
+}
+
+// lookAgain brings the next look at a post forward, if that is days away. Its member may have missed it in a search.
+func (p *Publisher) lookAgain(id posting.ID) {
+	isLate := func(tx store.Reader) bool { c := checkIn(tx, id); return c != nil && c.Plan.IsLate() }
+	if !store.Peek(p.Store, isLate) {
+		return
 	}
-	return nil
+	defer p.checker.added.Raise()
+	_ = p.Store.Update(func(w store.Writer) error { // or else the look comes in its time
+		c := checkIn(w, id)
+		if c == nil {
+			return nil
+		}
+		c.Plan.Due = c.ageAt(p.Verifier.Now())
+		return c.put(w, id)
+	})
 }
 
 func (c check) ageAt(t time.Time) time.Duration { return t.Sub(time.UnixMicro(c.Saved)) }

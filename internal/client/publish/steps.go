@@ -233,7 +233,7 @@ func (j *job) finish() (err error) {
 	j.mu.Lock()
 	receipt := kept{State: api.Saved, Record: j.Record, Shards: keptShards(j.progress)}
 	j.mu.Unlock()
-	check := j.takeCheck()
+	check := j.newCheck()
 	defer j.checker.added.Raise()
 	return j.update(func(w store.Writer) error {
 		if err := check.begin(w); err != nil {
