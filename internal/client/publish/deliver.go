@@ -165,6 +165,18 @@ func (j *job) tryOnce(d *delivery, record *posting.Record, pass wire.Pass) {
 	}
 }
 
+// finishOf returns the author's word that a tombstone is finished, if there is no post to show its author's replicas.
+func (j *job) finishOf(record *posting.Record, d *delivery) []byte {
+	signer, signs := j.Signer(record.Author)
+	if !signs || record.Kind != posting.Tombstone || d.opens || j.shownPost != nil || d.term.Shard.Content() != shard.Posts {
+		return nil
+	}
+	if claim, err := signer.Claim(posting.Slot{}, record.Sum); err == nil {
+		return claim.Raw
+	}
+	return nil
+}
+
 // current reports whether a pass will last for another round.
 func (p *Publisher) current(pass *wire.Pass) bool {
 	const spare = wire.AdmissionGrace - quorum.RoundTime - posting.ClockSlack
@@ -187,7 +199,7 @@ func (j *job) deliver(d *delivery, record *posting.Record, t *ticket, pay func()
 		if w.isAtAuthor() {
 			w.write.Unheard, w.write.Unfinished = j.unheard(record), d.opens
 			w.write.Wary = w.write.Unheard != 0 && j.isWary()
-			w.displaced = j.shownPost
+			w.displaced, w.write.Finish = j.shownPost, j.finishOf(record, d)
 		}
 		h := w.run()
 		paid = h.hinted // then the round has ended with its lookup

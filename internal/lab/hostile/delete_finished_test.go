@@ -12,8 +12,8 @@ import (
 )
 
 // deleteAHalfPublishedPost deletes a post that has reached its word and not its author's shard, and whose device is
-// away. One replica of the gate, or of that shard, calls the tombstone finished. It may also store it so.
-func deleteAHalfPublishedPost(w *world, at shard.Content, stores bool) error {
+// away. One replica of the gate, or of that shard, calls the tombstone finished. Some holders have stored it so.
+func deleteAHalfPublishedPost(w *world, at shard.Content, storing int) error {
 	callFinished := on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
 		reply, err := c.honest()
 		reply.Body.Finished = true
@@ -24,9 +24,8 @@ func deleteAHalfPublishedPost(w *world, at shard.Content, stores bool) error {
 	post := must(w.writersKey().Post(time.Now(), word))
 	w.plantOnHolders(shard.Entry{Shard: wordShard(), Record: post})
 	w.plantOnHolders(w.recallOf(post.ID))
-	if stores {
-		w.plant(liar, shard.Entry{Shard: w.writersShard(), Record: must(w.writersKey().Tombstone(post.ID))})
-	}
+	finished := shard.Entry{Shard: w.writersShard(), Record: must(w.writersKey().Tombstone(post.ID))}
+	w.plant(w.replicas(w.writersShard())[:storing], finished)
 	w.start()
 	for range 2 {
 		state := must(w.writer.Delete(w.ctx, post.ID.String(), ""))
@@ -41,13 +40,20 @@ func deleteAHalfPublishedPost(w *world, at shard.Content, stores bool) error {
 func TestOneReplicasWordDoesNotFinishADelete(t *testing.T) {
 	for name, at := range map[string]shard.Content{"gate": shard.Claims, "author's shard": shard.Posts} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, 16, func(w *world) { w.check(deleteAHalfPublishedPost(w, at, false)) })
+			simulate(t, 16, func(w *world) { w.check(deleteAHalfPublishedPost(w, at, 0)) })
 		})
 	}
 }
 
-func TestKnownBugRepairSpreadsOneReplicasFinishedTombstone(t *testing.T) {
+func TestRepairDoesNotSpreadAFinishedTombstoneThatUnderThreeHoldersHave(t *testing.T) {
+	for storing := 1; storing <= 2; storing++ {
+		simulate(t, 16, func(w *world) { w.check(deleteAHalfPublishedPost(w, shard.Posts, storing)) })
+	}
+}
+
+// An earlier release leaves it so. So can a liar, once two newcomers have made their first copies from it.
+func TestKnownBugThreeHoldersFinishedTombstoneEndsADelete(t *testing.T) {
 	simulate(t, 16, func(w *world) {
-		knownbug.Always(w, func() error { return deleteAHalfPublishedPost(w, shard.Posts, true) })
+		knownbug.Always(w, func() error { return deleteAHalfPublishedPost(w, shard.Posts, 3) })
 	})
 }

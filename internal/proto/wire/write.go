@@ -49,6 +49,13 @@ type Admit struct {
 	Anew   bool       `cbor:"8,keyasint,omitzero"`
 	// Unheard is set for a pending post. It is the lowest number of a cutoff that holds that back.
 	Unheard uint64 `cbor:"9,keyasint,omitzero"`
+	// Made is when a post that has never been sent was made, as an order. A purge that has begun before holds it back.
+	Made uint64 `cbor:"10,keyasint,omitzero"`
+}
+
+// IsStoppedBy reports whether the cutoff with an ID holds back the post that is asked about.
+func (a *Admit) IsStoppedBy(cutoff, post posting.ID) bool {
+	return cutoff.CutsOff(post, a.Unheard) || cutoff.Precedes(post, a.Made)
 }
 
 // Subject parses the claim, or the record if there is none.
@@ -201,6 +208,8 @@ type Write struct {
 	// OffersPost goes with a tombstone to its author's shard. A replica that has neither answers Wanted, and is sent Post.
 	OffersPost bool   `cbor:"9,keyasint,omitzero"`
 	Post       []byte `cbor:"10,keyasint,omitzero"`
+	// Finish goes with a finished tombstone whose post the writer may not show. It is the author's claim on the zero slot.
+	Finish []byte `cbor:"11,keyasint,omitzero"`
 }
 
 // CutoffAmong returns the one of a replica's records that holds the written post back, or nil.

@@ -24,11 +24,14 @@ type duty struct {
 type displacements struct {
 	// owed holds the displaced versions whose shards the courier has been told to clear, and whether the duty is foremost.
 	owed *lru.Cache[posting.Sum, bool]
+	// finishers holds the fellows that have shown a finished tombstone which this peer doubts.
+	finishers *lru.Cache[finisher, struct{}]
 }
 
 func newDisplacements() displacements {
 	owed, _ := lru.New[posting.Sum, bool](1024) // fails only for a size below 1
-	return displacements{owed}
+	finishers, _ := lru.New[finisher, struct{}](4096)
+	return displacements{owed, finishers}
 }
 
 // meet returns what an entry and the stored version come to, and takes on the duty for each that this displaces.

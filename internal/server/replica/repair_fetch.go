@@ -47,7 +47,7 @@ func (r *Replica) take(from peerid.Peer, fetched *wire.Fetched, of *piece) (last
 			return last, 0, err
 		}
 		if wanted && (of == nil || !r.handovers.isDrained(&e, of.began)) {
-			entries = append(entries, e)
+			entries = append(entries, r.weighFinish(e, from.ID))
 		}
 	}
 	return last, len(entries), r.keepCopies(entries, fetched, of != nil && len(entries) > bulkAbove)

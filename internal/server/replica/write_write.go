@@ -193,7 +193,7 @@ func (r *Replica) write(ctx context.Context, w *wire.Write, record *posting.Reco
 			}
 			r.inheritWithWrite(ctx, &entry, w.Post)
 		}
-		if w.Unfinished {
+		if w.Unfinished || r.doubtsFinish(&entry) && !r.isAuthorsFinish(w.Finish, record) {
 			entry.Record = record.Unfinished()
 		}
 		written, err := r.swap(entry)
