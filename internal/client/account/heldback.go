@@ -27,7 +27,8 @@ func heedsDeletes(d api.Draft) bool {
 }
 
 // composePost makes the record of a draft. A purge of its date gives it another epoch, and so another ID. But one that
-// had been published before must stay deleted, so that keeps its ID. epoch is that of any purge that the caller knows.
+// had been published before keeps its ID, whether the purge has deleted it or was cancelled first.
+// epoch is that of any purge that the caller knows.
 func (a *Account) composePost(
 	ctx context.Context, author posting.Signer, d api.Draft, epoch uint16,
 ) (*posting.Record, error) {
@@ -38,13 +39,16 @@ func (a *Account) composePost(
 	if err != nil || post.ID.Epoch() == 0 || d.Time.IsZero() || a.hasMade(post.ID) || a.purges.mayYetTake(post) {
 		return post, err
 	}
-	for id, err := range a.reader.DeletedAt(ctx, post.Author, post.ID.Time(), time.Microsecond) {
+	if first, err := author.Like(post).InEpoch(0).Post(d.Time, d.Text); err == nil && a.hasMade(first.ID) {
+		return first, nil
+	}
+	for id, err := range a.reader.MadeAt(ctx, post.Author, post.ID.Time()) {
 		if err != nil {
 			return nil, err
 		}
-		deleted, err := author.Like(post).InEpoch(id.Epoch()).Post(d.Time, d.Text)
-		if err == nil && deleted.ID == id {
-			return deleted, nil
+		earlier, err := author.Like(post).InEpoch(id.Epoch()).Post(d.Time, d.Text)
+		if err == nil && earlier.ID == id {
+			return earlier, nil
 		}
 	}
 	return post, nil

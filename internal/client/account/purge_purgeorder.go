@@ -54,6 +54,10 @@ type purgeOrder struct {
 	Listed []posting.ID `cbor:"17,keyasint,omitzero"`
 	// Begun says that the network has told the time of the order, and Until is that.
 	Begun bool `cbor:"32,keyasint,omitzero"`
+	// Epoch is the one that it has announced, in which other devices sign what they backdate meanwhile.
+	// Unannounced says that the author's shard was in doubt as it began.
+	Epoch       uint16 `cbor:"35,keyasint,omitzero"`
+	Unannounced bool   `cbor:"36,keyasint,omitzero"`
 	// Record is the ID of its cutoff, once all that showed is deleted. From then on it cannot be cancelled.
 	Record posting.ID `cbor:"33,keyasint,omitzero"`
 	// given is when it was ordered or confirmed, by the lease clock.
@@ -126,19 +130,19 @@ func (o purgeOrder) begun(at uint64, listed []posting.ID) purgeOrder {
 	return o
 }
 
-// recorded takes in the highest epoch of the author's purges so far, and the time.
+// recorded takes in the order's epoch, and the time.
 func (o purgeOrder) recorded(epoch uint16, now uint64) purgeOrder {
 	until := o.Until
 	if o.sparesNone() {
 		until = max(until, now)
 	}
-	o.Record = posting.PurgeID(o.Author, min(epoch+1, posting.MaxEpoch), until, o.Until == o.Limit)
+	o.Record = posting.PurgeID(o.Author, epoch, until, o.Until == o.Limit)
 	return o
 }
 
 // heldOffline returns an order whose time the network has not told. No clock can say which posts came after it.
 func (o purgeOrder) heldOffline() purgeOrder {
-	o.Stage, o.Begun, o.Listed, o.Record = offline, false, nil, posting.ID{}
+	o.Stage, o.Begun, o.Listed, o.Epoch, o.Record = offline, false, nil, 0, posting.ID{}
 	return o
 }
 
@@ -152,7 +156,7 @@ func (o purgeOrder) done() purgeOrder {
 
 // confirmed takes in the member's word for an order that may be in a copy.
 func (o purgeOrder) confirmed() purgeOrder {
-	o.Stage, o.Restored, o.Unchecked, o.Record = running, false, false, posting.ID{}
+	o.Stage, o.Restored, o.Unchecked, o.Epoch, o.Record = running, false, false, 0, posting.ID{}
 	return o
 }
 
@@ -188,8 +192,9 @@ func (o purgeOrder) copied() purgeOrder {
 
 // resumed returns an order that a start has found. A snapshot passes for a restart, and its leaving may have been
 // cancelled since. So that one takes only what is older than it, until it is asked for again.
+// One that no other device can know of would take what those have backdated since, so it is held.
 func (o purgeOrder) resumed() purgeOrder {
-	if o.Stage == running && !o.Begun {
+	if o.Stage == running && (!o.Begun || o.Unannounced && !o.Record.IsCutoff()) {
 		return o.heldOffline()
 	}
 	o.Restored, o.Unchecked = o.Restored || o.Stage == running && o.Leaving, o.Stage == running
@@ -222,8 +227,11 @@ func (o purgeOrder) repeated() repeat {
 func (o purgeOrder) takes(id posting.ID, own bool) bool {
 	_, listed := slices.BinarySearchFunc(o.Listed, id, posting.ID.Compare)
 	epoch := o.Record.PurgeEpoch()
+	if epoch == 0 && !own { // this peer makes none of those dates meanwhile
+		epoch = o.Epoch
+	}
 	if o.Stage == running && epoch > 0 && epoch < posting.MaxEpoch && id.Epoch() >= epoch {
-		return listed || o.sparesNone() // it was made after the cutoff, whatever its date
+		return listed || o.sparesNone() // it was made after the purge began, whatever its date
 	}
 	date := id.Order()
 	return listed || o.sparesNone() || date < o.Until || own && date < o.Own || o.Stage == offline && date < o.Limit

@@ -127,7 +127,7 @@ func TestPurgeTranscripts(t *testing.T) {
 
 func TestPurgeSteps(t *testing.T) {
 	names := []string{"check", "begin", "sweep", "number", "record", "saved", "own"}
-	recorded := purgeOrder{Begun: true, Limit: endless}.recorded(0, 1)
+	recorded := purgeOrder{Begun: true, Limit: endless}.recorded(1, 1)
 	settled := recorded
 	settled.Settled = true
 	// A step with a ! fails.

@@ -117,19 +117,43 @@ func (r *purgeRun) begin(ctx context.Context) error {
 				listed = append(listed, post.ID)
 			}
 		}
-		return a.replacePurge(r.purge, r.begun(posting.OrderAt(a.clock.Now().Add(-age)), listed))
+		return r.announce(ctx, r.begun(posting.OrderAt(a.clock.Now().Add(-age)), listed))
 	}
 	return errUnlisted
 }
 
-// number gives the order the next epoch.
-func (r *purgeRun) number(ctx context.Context) error {
+// announce saves a begun order's epoch on the author's shard, unless that is in doubt, and then lets the order go on.
+func (r *purgeRun) announce(ctx context.Context, order purgeOrder) error {
 	a := r.account
-	recalls, whole := a.reader.RecallsBy(ctx, r.Author)
-	if !whole {
+	order.Epoch = a.nextEpoch(ctx, r.Author)
+	if order.Unannounced = order.Epoch == 0; !order.Unannounced {
+		begun, _ := r.signer.Tombstone(posting.BegunID(r.Author, order.Epoch, order.Until)) // which is the author's
+		if err := a.publisher.SaveCutoff(ctx, begun); err != nil {
+			return err
+		}
+	}
+	return a.replacePurge(r.purge, order)
+}
+
+// number gives the order its cutoff. That of one which spares nothing must also cover the epoch that it has announced.
+func (r *purgeRun) number(ctx context.Context) error {
+	a, epoch := r.account, r.Epoch
+	if epoch == 0 || r.sparesNone() {
+		epoch = a.nextEpoch(ctx, r.Author)
+	}
+	if epoch == 0 {
 		return errUnlisted
 	}
-	return a.replacePurge(r.purge, r.recorded(epochOver(recalls, 0), posting.OrderAt(a.clock.Now())))
+	return a.replacePurge(r.purge, r.recorded(epoch, posting.OrderAt(a.clock.Now())))
+}
+
+// nextEpoch returns that of a new purge, or 0 if the author's recalls may lack some.
+func (a *Account) nextEpoch(ctx context.Context, author posting.Key) uint16 {
+	recalls, whole := a.reader.RecallsBy(ctx, author)
+	if !whole {
+		return 0
+	}
+	return min(epochOver(recalls, 0)+1, posting.MaxEpoch)
 }
 
 // epochOver returns the highest epoch of the purges among some recalls that cover an order.

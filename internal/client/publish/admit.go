@@ -279,7 +279,9 @@ func (j *job) newPetition(b *ballot) *petition {
 		p.request.Record = record.Raw
 	default:
 		p.request.Record = record.Unsigned()
-		p.request.Unheard = j.unheard(record)
+		if p.request.Unheard = j.unheard(record); p.request.Unheard != 0 && !j.Sent {
+			p.request.Made = uint64(j.Accepted)
+		}
 	}
 	return p
 }

@@ -74,7 +74,7 @@ func (j *job) isWary() bool {
 func (j *job) meetCutoff(cutoff *posting.Record) {
 	j.Hear(cutoff)
 	// A cutoff that is there before the post's request has been answered comes before the post.
-	inRequest, purges := j.age() < patience, cutoff.ID.Purges(j.record.ID)
+	inRequest, purges := j.age() < patience, cutoff.ID.Covers(j.record.ID)
 	if purges && j.record.IsSetRecord() { // a purge withdraws the sets too
 		j.dropWithdrawn()
 		return

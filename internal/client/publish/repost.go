@@ -52,7 +52,7 @@ func (p *Publisher) isAhead(r *posting.Record) bool {
 
 // needsRepost reports whether the job's post is held, and cannot go out as it is.
 func (j *job) needsRepost() bool {
-	return j.isAhead(j.record) || j.record.Kind == posting.Post && j.caution.Load().Met.Purges(j.record.ID)
+	return j.isAhead(j.record) || j.record.Kind == posting.Post && j.caution.Load().Met.Covers(j.record.ID)
 }
 
 // repost ends the job in favour of one for a post with the same content that can go out. It needs the lock of fate.

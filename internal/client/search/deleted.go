@@ -3,6 +3,7 @@ package search
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -25,18 +26,29 @@ func (r *Reader) FindInTurn(ctx context.Context, home shard.Shard, id posting.ID
 func (r *Reader) DeletedAt(
 	ctx context.Context, author posting.Key, at time.Time, unit time.Duration,
 ) iter.Seq2[posting.ID, error] {
+	return r.idsAt(ctx, author, at, unit, posting.Tombstone)
+}
+
+// MadeAt is DeletedAt for the posts of one microsecond, whether they are deleted or not.
+func (r *Reader) MadeAt(ctx context.Context, author posting.Key, at time.Time) iter.Seq2[posting.ID, error] {
+	return r.idsAt(ctx, author, at, time.Microsecond, posting.Tombstone, posting.Post)
+}
+
+func (r *Reader) idsAt(
+	ctx context.Context, author posting.Key, at time.Time, unit time.Duration, kinds ...posting.Kind,
+) iter.Seq2[posting.ID, error] {
 	start := at.Truncate(unit)
 	low := posting.FirstAt(posting.OrderAt(start))
 	top := posting.LastAt(posting.OrderAt(start.Add(unit - time.Microsecond)))
-	isItsTombstone := func(v version) bool {
-		return v.Author == author && v.Kind == posting.Tombstone && api.SameMoment(v.ID.Time(), at, unit)
+	isWanted := func(v version) bool {
+		return v.Author == author && slices.Contains(kinds, v.Kind) && api.SameMoment(v.ID.Time(), at, unit)
 	}
 	return func(yield func(posting.ID, error) bool) {
 		for high := top; ; {
 			r.streamPace().pay(ctx, ring.Quorum, api.MaxLimit) // an import makes dozens of these at once
 			p, f := r.readAuthor(ctx, author, &quest{low: low, high: high}, true)
-			for _, tombstone := range p.versions(low, isItsTombstone) {
-				if !yield(tombstone.ID, nil) {
+			for _, v := range p.versions(low, isWanted) {
+				if !yield(v.ID, nil) {
 					return
 				}
 			}

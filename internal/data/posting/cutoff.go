@@ -10,6 +10,8 @@ import (
 //
 //	epoch (8) | hash of the author (12) | "swept", or "until" if the author chose the date | until (7)
 //
+// A purge first announces its epoch with the label "begun". That deletes nothing, and has later posts pass the purge.
+//
 // The first five releases left another kind, which deletes nothing and only holds back pending posts:
 //
 //	until (8), or 0 for any date | hash of the author (12) | "purge" | number (7)
@@ -17,7 +19,7 @@ import (
 // A note has no effect on posts:
 //
 //	1 (8) | hash of the author (12) | "dated" | a hash (7)
-const sweptLabel, untilLabel, holdLabel, noteLabel = "swept", "until", "purge", "dated"
+const sweptLabel, untilLabel, begunLabel, holdLabel, noteLabel = "swept", "until", "begun", "purge", "dated"
 
 func cutoffID(author Key, order uint64, label string, value uint64) ID {
 	id := postID(order, author, Sum{})
@@ -33,6 +35,11 @@ func PurgeID(author Key, epoch uint16, until uint64, chosen bool) ID {
 		return cutoffID(author, uint64(epoch), untilLabel, until)
 	}
 	return cutoffID(author, uint64(epoch), sweptLabel, until)
+}
+
+// BegunID returns the ID that announces a purge.
+func BegunID(author Key, epoch uint16, until uint64) ID {
+	return cutoffID(author, uint64(epoch), begunLabel, until)
 }
 
 // EarlierCutoffID returns the ID that a purge of the first five releases left.
@@ -60,7 +67,7 @@ func (id ID) IsNote() bool { return id.label() == noteLabel }
 
 // PurgeEpoch is the epoch that a purge begins, and 0 for any other ID.
 func (id ID) PurgeEpoch() uint16 {
-	if id.Order() > MaxEpoch || id.label() != sweptLabel && id.label() != untilLabel {
+	if l := id.label(); id.Order() > MaxEpoch || l != sweptLabel && l != untilLabel && l != begunLabel {
 		return 0
 	}
 	return uint16(id.Order())
@@ -75,7 +82,13 @@ func (id ID) Until() uint64 {
 }
 
 // Purges reports whether this is the ID of a purge that deletes a post.
-func (id ID) Purges(post ID) bool {
+func (id ID) Purges(post ID) bool { return id.Covers(post) && id.label() != begunLabel }
+
+// Precedes reports whether this is the ID of a purge that would delete a post which was backdated at a later time.
+func (id ID) Precedes(post ID, made uint64) bool { return id.Covers(post) && made >= id.Until() }
+
+// Covers reports whether this is the ID of a purge that deletes a post, or will unless it is cancelled.
+func (id ID) Covers(post ID) bool {
 	return id.Author() == post.Author() && post.Order() < id.Until() && post.Epoch() < id.PurgeEpoch()
 }
 

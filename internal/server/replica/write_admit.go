@@ -121,7 +121,7 @@ func (g *gate) ruleOnTombstone(tombstone, held *posting.Record, free wire.Admiss
 
 // ruleOnNew is for a record that no version in the author's shard settles.
 func (g *gate) ruleOnNew(record *posting.Record, admit *wire.Admit, inDoubt bool) wire.Ruling {
-	switch cutoff := cutoffAmong(g.storedCutoffs(record), record, admit.Unheard); {
+	switch cutoff := cutoffAmong(g.storedCutoffs(record), record, admit); {
 	case cutoff != nil:
 		return wire.Ruling{Verdict: wire.Superseded, Other: cutoff.Raw}
 	case inDoubt || g.r.awaitsRecordsOf(record.Author):

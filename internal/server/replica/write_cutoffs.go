@@ -41,15 +41,15 @@ func cutoffsIn(tx store.Reader, author posting.Key, low, high posting.ID) (cutof
 }
 
 // cutoffAmong returns the record that keeps a post out, or nil. A purge of the post comes first, and then the latest.
-func cutoffAmong(recalls []*posting.Record, post *posting.Record, unheard uint64) (cutoff *posting.Record) {
+func cutoffAmong(recalls []*posting.Record, post *posting.Record, asked *wire.Admit) (cutoff *posting.Record) {
 	weight := func(id posting.ID) uint64 {
-		if id.Purges(post.ID) {
+		if id.Covers(post.ID) {
 			return 1<<63 | uint64(id.PurgeEpoch())
 		}
 		return id.Number()
 	}
 	for _, r := range recalls {
-		if r.ID.CutsOff(post.ID, unheard) && (cutoff == nil || weight(r.ID) > weight(cutoff.ID)) {
+		if asked.IsStoppedBy(r.ID, post.ID) && (cutoff == nil || weight(r.ID) > weight(cutoff.ID)) {
 			cutoff = r
 		}
 	}
@@ -63,7 +63,8 @@ func (g *gate) holdBack(ctx context.Context, e *shard.Entry, w *wire.Write) (ref
 		return refusal, false
 	}
 	post, role, compelled := e.Record, g.r.RoleAt(e.Shard.Position()), summons.Compelled(ctx) != nil
-	cutoff, whole := cutoffAmong(g.storedCutoffs(post), post, w.Unheard), !role.Partial || compelled
+	asked := &wire.Admit{Unheard: w.Unheard}
+	cutoff, whole := cutoffAmong(g.storedCutoffs(post), post, asked), !role.Partial || compelled
 	// A purge waits long enough to list a recent post. For an older one, recalls that may be lacking are read.
 	if cutoff == nil && !compelled && !g.r.recent(post.ID) && (!e.Shard.IsHome() || !role.Reads) {
 		if g.checkAdmission(ctx, *e, &w.Pass) != nil { // or anyone could set it reading
@@ -71,7 +72,7 @@ func (g *gate) holdBack(ctx context.Context, e *shard.Entry, w *wire.Write) (ref
 		}
 		var recalls []*posting.Record
 		recalls, whole = g.r.Recalls(ctx, post.Author)
-		cutoff = cutoffAmong(recalls, post, w.Unheard)
+		cutoff = cutoffAmong(recalls, post, asked)
 	}
 	if cutoff != nil {
 		refusal.Others = [][]byte{cutoff.Raw}

@@ -1,13 +1,11 @@
 package purges_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -108,25 +106,50 @@ func TestAPostThatTwoImportsHaveIsSparedThoughAPurgeGaveItAnotherID(t *testing.T
 	}
 }
 
-// Until its cutoff a purge can be cancelled, so it has left nothing by which another device could know of it.
-func TestKnownBugAPurgeThatStoppedBeforeItsCutoffTakesALaterImport(t *testing.T) {
+func TestAPurgeThatStoppedBeforeItsCutoffSparesALaterImport(t *testing.T) {
+	for _, offline := range []bool{false, true} {
+		t.Run(fmt.Sprint("offline=", offline), func(t *testing.T) {
+			InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+				phone := w.Phone()
+				laptop := w.LaptopOf(phone)
+				for range 20 {
+					w.Save(phone, api.Draft{Text: "tide"})
+				}
+				awaitFirstDelete(w, phone)
+				w.Kill(phone)
+				time.Sleep(time.Minute)
+				Offline(laptop, offline)
+				imported := Must(laptop.Publish(w.Ctx, api.Draft{Text: "tide", Time: time.Unix(1000, 0)}))
+				if Offline(laptop, false); offline {
+					Must(laptop.Confirm(w.Ctx, w.ExpectHeld(laptop, api.ByPurge)[0].ID))
+				}
+				w.Drain(laptop)
+				w.Start(phone)
+				w.Drain(phone)
+				time.Sleep(Due)
+				w.ExpectShown("tide", Must(laptop.Receipt(w.Ctx, imported.ID)))
+			})
+		})
+	}
+}
+
+// The purge's epoch stays, so the drafts would otherwise be signed anew in it.
+func TestAnImportThatIsRepeatedAfterACancelledPurgeMakesNoSecondPost(t *testing.T) {
 	InWorld(t, 6, 100, func(t *testing.T, w *World) {
 		phone := w.Phone()
-		laptop := w.LaptopOf(phone)
-		for range 20 {
+		laptop, old := w.LaptopOf(phone), api.Draft{Text: "tide", Time: time.Unix(1000, 0)}
+		first := w.Save(phone, old)
+		for range 40 {
 			w.Save(phone, api.Draft{Text: "ebb"})
 		}
-		awaitFirstDelete(w, phone)
-		w.Kill(phone)
-		time.Sleep(time.Minute)
-		w.Save(laptop, api.Draft{Text: "tide", Time: time.Unix(1000, 0)})
-		w.Start(phone)
-		w.Drain(phone)
-		knownbug.Always(t, func() error {
-			if len(w.FindAll(w.Peers[0], "tide", 1)) == 0 {
-				return errors.New("a purge has deleted a post that was made after it began")
+		Must(phone.Cancel(w.Ctx, awaitFirstDelete(w, phone)))
+		second := w.Save(laptop, api.Draft{Text: "tide", Time: time.Unix(2000, 0)})
+		for _, device := range []*Peer{phone, laptop} {
+			if again := w.Save(device, old); again.ID != first.ID {
+				t.Errorf("the draft was %s, and is %s", first.ID, again.ID)
 			}
-			return nil
-		})
+		}
+		time.Sleep(Due)
+		w.ExpectShown("tide", first, second)
 	})
 }
