@@ -46,7 +46,7 @@ func (r *Replica) take(from peerid.Peer, fetched *wire.Fetched, of *piece) (last
 			}
 			return last, 0, err
 		}
-		if wanted && !r.isOverRate(&e, from.ID) && (of == nil || !r.handovers.isDrained(&e, of.began)) {
+		if wanted && (of == nil || !r.handovers.isDrained(&e, of.began)) {
 			entries = append(entries, r.weighFinish(e, from.ID))
 		}
 	}

@@ -22,12 +22,11 @@ type gate struct {
 	claimants   claimants
 	admitted    *lru.Cache[wire.Ref, admittedPost]
 	loans       *loans
-	copied      *copied
 	cutoffPaces *lru.Cache[cutoffKind, *rate.Limiter]
 }
 
 func newGate(r *Replica) *gate {
-	return &gate{r: r, admitted: newAdmitted(), loans: newLoans(), copied: newCopied(), cutoffPaces: newCutoffPaces()}
+	return &gate{r: r, admitted: newAdmitted(), loans: newLoans(), cutoffPaces: newCutoffPaces()}
 }
 
 // expireClaims drops claims as their period ends. All peers do so at the same moment, since a lapsed
