@@ -43,8 +43,11 @@ func cutoffsIn(tx store.Reader, author posting.Key, low, high posting.ID) (cutof
 // cutoffAmong returns the record that keeps a post out, or nil. A purge of the post comes first, and then the latest.
 func cutoffAmong(recalls []*posting.Record, post *posting.Record, asked *wire.Admit) (cutoff *posting.Record) {
 	weight := func(id posting.ID) uint64 {
-		if id.Covers(post.ID) {
-			return 1<<63 | uint64(id.PurgeEpoch())
+		switch epoch := 1<<63 | uint64(id.PurgeEpoch())<<1; {
+		case id.Purges(post.ID):
+			return epoch + 1 // before its own announcement
+		case id.Covers(post.ID):
+			return epoch
 		}
 		return id.Number()
 	}
