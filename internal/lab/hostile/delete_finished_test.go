@@ -46,8 +46,10 @@ func TestOneReplicasWordDoesNotFinishADelete(t *testing.T) {
 }
 
 func TestRepairDoesNotSpreadAFinishedTombstoneThatUnderThreeHoldersHave(t *testing.T) {
-	for storing := 1; storing <= 2; storing++ {
-		simulate(t, 16, func(w *world) { w.check(deleteAHalfPublishedPost(w, shard.Posts, storing)) })
+	for name, storing := range map[string]int{"one": 1, "two": 2} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 16, func(w *world) { w.check(deleteAHalfPublishedPost(w, shard.Posts, storing)) })
+		})
 	}
 }
 

@@ -35,6 +35,30 @@ func TestKnownBugThreeMembersOfAGateLiftTheRate(t *testing.T) {
 	})
 }
 
+// One signed post outweighs any pages that lack it, so a liar needs no fellow to copy its posts.
+func TestKnownBugOneReplicaShowsPostsThatWereNeverAdmitted(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.rules.Rate = rate
+		liar := w.replicas(wordShard())[:1]
+		for i := range 3 * rate {
+			post := must(w.writersKey().Post(time.Now().Add(-time.Minute), fmt.Sprint(word, " ", i)))
+			w.plant(liar, shard.Entry{Shard: wordShard(), Record: post})
+		}
+		supplyNothing := func(fetchCall) (wire.Fetched, error) { return wire.Fetched{}, nil }
+		w.corrupt(liar, []trick{on(wire.FetchMethod, supplyNothing), on(wire.PullMethod, supplyNothing)})
+		w.start()
+		time.Sleep(due)
+		knownbug.Always(w.T, func() error {
+			most := 0
+			for range 10 { // a read may end before it has heard the liar
+				found, _ := w.search(w.reader, word)
+				most = max(most, len(found))
+			}
+			return beatsTheRate(most)
+		})
+	})
+}
+
 func TestKnownBugOneReplicaSpreadsPostsThatWereNeverAdmitted(t *testing.T) {
 	simulate(t, 12, func(w *world) {
 		w.rules.Rate = rate
