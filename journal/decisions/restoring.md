@@ -35,7 +35,7 @@ A refused post stays out, since no other peer ever sees its signature. A modifie
 
 **Wrong guesses.** Taking one record at a time restored 11 a minute, since each takes about two seconds and loans are given for a third of each period. Four at a time fill the pace.
 By the code, a search cannot tell whether a term lacks a record, since it shows what the survivor holds as a standby. So both the peer and the gate ask the replicas by an offer.
-A peer that returned to a network which had started over first counted as one of that side, and restored what it should not have had (`TestOneThatReturnsToNewcomersCannotPlantAPost`). Only one that was seated there does now.
+A peer that returned to a network which had started over first counted as one of that side, and restored what it should not have had (`TestOneThatReturnsToNewcomersCannotPlantAPostPastTheRate`). Only one that was seated there does now.
 
 **Result.** With 12 and 28 members, with and without two crashes, all 70 posts are found eight minutes after the sides meet.
 

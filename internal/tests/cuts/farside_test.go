@@ -46,16 +46,15 @@ func TestASidesPostsReachARangeOnTheFarSideOfTheRing(t *testing.T) {
 	})
 }
 
-func TestOneThatOnceWasOnASideOfThreeCannotPlantAPostLater(t *testing.T) {
+func TestOneThatOnceWasOnASideOfThreeCannotPlantAPostPastTheRate(t *testing.T) {
 	Long(t)
-	withoutLoans(t, 14, func(c *Calendar) {
+	expectOnlyLoans(t, 14, func(c *Calendar) {
 		three, _, heal := goOnAlone(c, "beacon")
 		c.Kill(three[1])
 		c.Kill(three[2])
 		heal()
 		time.Sleep(3 * time.Minute)
 		plantDuringADayAway(c, three[:1], "beacon")
-		c.Expect("beacon")
 	})
 }
 

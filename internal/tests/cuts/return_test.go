@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/store"
@@ -19,6 +21,7 @@ import (
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // spareCopiesGo outlasts the time for which a copy outside the window is kept.
@@ -112,13 +115,17 @@ func entriesOf(p *Peer, word string) (n int) {
 }
 
 // plant puts a post that no gate has admitted on a stopped peer's disk.
-func plant(p *Peer, word string) {
+func plant(p *Peer, word string) { plantPosts(p, word, 1) }
+
+func plantPosts(p *Peer, word string, n int) {
 	signer := posting.Signer{Network: p.Rules().ID(), Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
-	entry := shard.Entry{Shard: shard.Word(word).Shard, Record: Must(signer.Post(time.Now(), word))}
-	key, value := entry.Encode()
 	st := p.Disk.Open()
 	defer st.Close()
-	Must(0, st.Update(func(w store.Writer) error { return w.Put(store.Postings, key[:], value) }))
+	for i := range n {
+		post := Must(signer.Post(time.Now().Add(-time.Duration(i)*time.Millisecond), word))
+		key, value := (&shard.Entry{Shard: shard.Word(word).Shard, Record: post}).Encode()
+		Must(0, st.Update(func(w store.Writer) error { return w.Put(store.Postings, key[:], value) }))
+	}
 }
 
 // Replicas take nothing from peers that cannot have saved it, and those peers drop only what the replicas have.
@@ -155,7 +162,50 @@ func TestASpareCopyGoesOnlyAsFarAsItsReplicasHoldIt(t *testing.T) {
 	})
 }
 
-// withoutLoans leaves a planted post no way in that keeps to its author's rate.
+// planted is far more posts than their author's rate allows in the minutes of a test.
+const planted, plantersRate = 40, 2
+
+// expectOnlyLoans runs a story that ends some minutes after "beacon" was planted. A planted post may be the last copy of
+// a saved one, so it gets in on a slot that its gate lends. It must get in by no other way.
+func expectOnlyLoans(t *testing.T, size int, story func(*Calendar)) {
+	OverDays(t, 0, 0, func(t *testing.T, c *Calendar) {
+		var mu sync.Mutex
+		lent := map[string][]posting.Slot{}
+		c.Rate, c.Tune = plantersRate, func(cfg *node.Config) {
+			c.SetClock(cfg)
+			cfg.Intercept = func(_ context.Context, _ uint8, _ peerid.Peer, request any, next func() (any, error)) (any, error) {
+				reply, err := next()
+				if lend, ok := request.(wire.Request[wire.Lend]); ok && err == nil && len(reply.(wire.Reply[[]byte]).Body) > 0 {
+					mu.Lock()
+					defer mu.Unlock()
+					id := Must(posting.Parse(lend.Body.Record)).ID.String()
+					lent[id] = append(lent[id], lend.Body.Admission(plantersRate, ring.Replicas).Slot)
+				}
+				return reply, err
+			}
+		}
+		c.Grow(size)
+		time.Sleep(2 * time.Minute)
+		story(c)
+		found := c.FindAll(c.AnyUp(), "beacon", api.MaxLimit)
+		mu.Lock()
+		defer mu.Unlock()
+		slots := map[posting.Slot]bool{}
+		for _, id := range found {
+			if len(lent[id]) == 0 {
+				t.Errorf("%s is found, and has had no loan", id)
+			}
+			for _, slot := range lent[id] {
+				slots[slot] = true
+			}
+		}
+		if len(found) > min(len(slots), planted/2) {
+			t.Errorf("%d posts have got in on %d slots", len(found), len(slots))
+		}
+	})
+}
+
+// withoutLoans keeps a peer from ever restoring what it holds.
 func withoutLoans(t *testing.T, size int, test func(*Calendar)) {
 	OverDays(t, 0, 0, func(_ *testing.T, c *Calendar) {
 		c.Tune = func(cfg *node.Config) {
@@ -174,17 +224,14 @@ func withoutLoans(t *testing.T, size int, test func(*Calendar)) {
 }
 
 // A member that was away for a day gains no say over ranges that it did not hold, even with a second one.
-func TestTwoThatReturnCannotPlantAPost(t *testing.T) {
-	withoutLoans(t, 14, func(c *Calendar) {
-		plantDuringADayAway(c, c.RankedAt("beacon")[9:11], "beacon")
-		c.Expect("beacon")
-	})
+func TestTwoThatReturnCannotPlantAPostPastTheRate(t *testing.T) {
+	expectOnlyLoans(t, 14, func(c *Calendar) { plantDuringADayAway(c, c.RankedAt("beacon")[9:11], "beacon") })
 }
 
 func plantDuringADayAway(c *Calendar, peers []*Peer, word string) {
 	for _, p := range peers {
 		c.Kill(p)
-		plant(p, word)
+		plantPosts(p, word, planted)
 	}
 	time.Sleep(2 * time.Minute)
 	c.RunFor(25 * time.Hour)

@@ -25,8 +25,9 @@ func cutOffForADay(c *Calendar, n int) (side, rest []*Peer, heal func()) {
 
 // joinApart adds peers through a seed, and cuts them off from some others.
 func joinApart(c *Calendar, n int, seed *Peer, from []*Peer) (joined []*Peer, heal func()) {
+	tune := c.Tune
 	c.Tune = func(cfg *node.Config) {
-		c.SetClock(cfg)
+		tune(cfg)
 		cfg.Join = []netip.AddrPort{seed.Host.Addr()}
 	}
 	for range n {
@@ -57,12 +58,12 @@ func TestAFewMembersAndTheirNewcomersSaveOnlyAfterALongCutHeals(t *testing.T) {
 }
 
 // The newcomers of a network that has started over do not remember who was lost.
-func TestOneThatReturnsToNewcomersCannotPlantAPost(t *testing.T) {
-	withoutLoans(t, 16, func(c *Calendar) {
+func TestOneThatReturnsToNewcomersCannotPlantAPostPastTheRate(t *testing.T) {
+	expectOnlyLoans(t, 16, func(c *Calendar) {
 		ranked := c.RankedAt("beacon")
 		planter := ranked[10]
 		c.KillAll(ranked[9:])
-		plant(planter, "beacon")
+		plantPosts(planter, "beacon", planted)
 		time.Sleep(2 * time.Minute)
 		c.Retire(ranked[:9], ranked[9:])
 		time.Sleep(time.Minute)
@@ -74,6 +75,5 @@ func TestOneThatReturnsToNewcomersCannotPlantAPost(t *testing.T) {
 		if slices.Index(c.RankedAt("beacon"), planter) < 7 {
 			t.Fatal("the planter holds the word")
 		}
-		c.Expect("beacon")
 	})
 }

@@ -1,6 +1,6 @@
 # A day away was not remembered if the date lagged
 
-**Found by** `TestOneThatOnceWasOnASideOfThreeCannotPlantAPostLater`, which failed in about one run of ten.
+**Found by** `TestOneThatOnceWasOnASideOfThreeCannotPlantAPostPastTheRate`, which failed in about one run of ten.
 
 **How it showed.** A peer left a second time, and came back with a post that no gate had admitted. A replica took it on signatures from the first absence.
 

@@ -12,4 +12,4 @@ When a member leaves, its neighbours note which ranges it held, and keep that pa
 
 **Rejected.** Keeping the owed sets for ever. They would grow without bound, every newcomer would inherit them, and they name nobody on the other side of a cut.
 
-**Tests.** `TestHoldersThatReturnAfterADayBringTheirPostBack`, `TestASpareCopyGoesOnlyAsFarAsItsReplicasHoldIt`, and for the rate `TestTwoThatReturnCannotPlantAPost`.
+**Tests.** `TestHoldersThatReturnAfterADayBringTheirPostBack`, `TestASpareCopyGoesOnlyAsFarAsItsReplicasHoldIt`, and for the rate `TestTwoThatReturnCannotPlantAPostPastTheRate`.

@@ -1,6 +1,6 @@
 # A restorer's flag outlasted its day
 
-**Found by** `TestOneThatOnceWasOnASideOfThreeCannotPlantAPostLater`, which we first eased to allow the flag.
+**Found by** `TestOneThatOnceWasOnASideOfThreeCannotPlantAPostPastTheRate`, which we first eased to allow the flag.
 
 **How it showed.** The last of a side of three restored all that it had, and later stayed away for a day. It came back with a post for which the gate lent nothing, and the word was flagged on its word alone.
 Switched off again, it left the word flagged for over a day.

@@ -17,7 +17,7 @@ In a network that starts over twice, a member that is given up the second time c
 
 **Left.** The post stays on the side's disks and is not found
 
-- if the newcomer is gone before the heal. The two are then the same as two liars, and `TestTwoThatReturnCannotPlantAPost` holds those to the rate;
+- if the newcomer is gone before the heal. The two are then the same as two liars, and `TestTwoThatReturnCannotPlantAPostPastTheRate` holds those to the rate;
 - if only newcomers hold it, which takes a side of eight or more, and none of them is a replica or standby after the heal. That is read from the code.
   To believe a visitor that was never away would let it bring posts for as long as its signer is remembered as lost, which may be for ever.
 
