@@ -58,7 +58,9 @@ func mustPass(t *testing.T, s scenario.Settings) *history.Record {
 func small(t *testing.T, name string, assignments ...string) scenario.Settings {
 	t.Helper()
 	s, err := scenario.Load(name)
-	for _, assignment := range append([]string{"mode=virtual", "peers=20", "for=30s", "audit-searches=20"}, assignments...) {
+	// The tests' limits were set for the harsher workload, with a new device for each post, and free keys.
+	usual := []string{"mode=virtual", "peers=20", "for=30s", "audit-searches=20", "own-devices=off", "key-time=0s"}
+	for _, assignment := range append(usual, assignments...) {
 		err = errors.Join(err, s.Assign(assignment))
 	}
 	if err != nil {
