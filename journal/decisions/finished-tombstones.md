@@ -27,13 +27,26 @@ a gate's. One liar thus ended a delete that was waiting for its post.
 Now it takes three free signatures of the author's shard that say so. If only some do, the writer waits a round trip and
 a half for the rest, so that one quick liar cannot keep a repeat pending. Other deletes wait no longer than before.
 
-That does not stop a holder that stores the finished tombstone, since repair gives it to the honest ones. It stays a
-known issue. Two cures were weighed, and neither was built:
+That did not stop a holder that stored the finished tombstone, since repair gave it to the honest ones. It could also
+just write it to them.
 
-| Cure | Its trouble |
+| Cure | Verdict |
 |---|---|
-| Repair copies a tombstone as finished only from three holders | A write with a free admission would need a like check. A mark that is left on two holders would be lost for good. |
-| A replica that has the post's recall never says `Finished` | Recalls stay, so a delete that the holders finish when its post comes would be pending for ever. |
+| A replica that has the post's recall never says `Finished` | Recalls stay, so a delete that the holders finish when its post comes would be pending for ever. The liar also sees the tombstone before the recall is written. |
+| Each replica notes that it has met the post | The usual end of a recall is that the post's device drops it unsent, so no replica meets it. The notes would also leave with their replicas. |
+| The mark proves knowledge of the post | A post that shows under a word can be found there. |
+| Every copy of the mark takes three holders' word | When three peers join a founder, only one has it. All old deletes would then be pending when repeated. |
+| **A holder that has caught up, and has not met the post, wants three holders or the author** | Chosen. |
+
+Such a holder keeps the tombstone as unfinished. Its fellows then still list the finished one as news, so each is asked
+in turn, and no request had to be added. A device that has no post to show signs a claim on slot 0 of period 0, which a
+gateway can do too. That costs about 130 bytes a write, and only then.
+
+**Left.** A holder that is making its first copy believes whom it copies from, as does a child that is handed a range.
+A liar that gets two newcomers that way has its three. Nor can anything tell an earlier release's tombstone, which
+never met its post, from a finished one: both are the same bytes on every holder
+(`TestKnownBugThreeHoldersFinishedTombstoneEndsADelete`). Either needs a post that shows and is missing from its
+author's shard, which takes an earlier release or a loss.
 
 ## What it costs
 

@@ -113,10 +113,33 @@ These compare the commits before and after this change, [that of ids](ids-never-
 
 That storm has no purges, and its authors were shared already. One seed cannot tell these tails from chance.
 
-Until its cutoff, other devices cannot know of a purge, so it takes what they backdate meanwhile, as it always did.
-Announcing the epoch first would end that, but after a cancel one draft would then have two live ids.
-From the cutoff on, its sweep spares posts of its epoch. The first version forgot that.
-
 A purge cannot be cancelled in its last 10 s, when all that showed is gone anyway. A draft of a purged date needs one
 read, to learn whether it is one of the deleted, and so gets a 503 offline. A post with an epoch gets another id if it
 is exported to another network.
+
+## A purge announces its epoch
+
+Until its cutoff, other devices could not know of a purge. If its phone stopped halfway and a laptop then imported old
+posts, those were `saved`, and the phone deleted them when it came back, however much later.
+
+| Option | Verdict |
+|---|---|
+| List everything first, and ask about any post that turns up later | A post that another device had under way would hold nearly every busy author's purge. The list of 20,000 posts takes 640 kB. |
+| Sign the time of making into a backdated post | The sweep could spare it, but the cutoff goes by ids alone, and would still delete it. |
+| Refuse other devices' imports until the purge ends | A lost phone would bar them for good. |
+| **Save the epoch before the first delete** | Chosen. |
+
+We had rejected the last, because after a cancel a draft would have two live ids. But a draft with an epoch already
+needed one read, for a deleted twin. The same read now finds a live one, and the draft keeps that id.
+
+The announcement stops only a post that was made after the purge began, by its device's time, and has never been sent.
+So a cancelled purge still holds no ordinary post that was offline. A clock decides only whether to ask.
+
+**Cost.** A purge's first delete comes a read, an admission and a write later. After a cancel, a draft of those dates
+needs the network, as after a finished purge. A purge that begins while its shard is flagged cannot announce itself. It
+deletes what it can list, and is held if it meets a restart.
+
+**Wrong guess.** That it did not matter which of the two records a replica shows. The announcement has no number, so a
+post that was held by it and confirmed was held again by the cutoff.
+
+**Tests.** `TestAPurgeThatStoppedBeforeItsCutoffSparesALaterImport`, `TestAnImportThatIsRepeatedAfterACancelledPurgeMakesNoSecondPost`.

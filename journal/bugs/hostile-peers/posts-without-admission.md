@@ -43,7 +43,29 @@ That made both expected failures pass, this one and that of the replica which is
 - It lost a saved post. With the author's shard emptied, as after the loss of its holders, the word's new replicas refused to copy the post, and once the old ones had left a whole answer lacked it. Without the check it was found.
 - Each copied post cost a search, in the midst of repair.
 
-Expected to fail: `TestKnownBugOneReplicaSpreadsPostsThatWereNeverAdmitted`.
+**Built and removed** (f89345c2): counting on arrival. A post already carries its author, so a holder that has caught up took only the rate's worth of one author's posts from one fellow in a period, and more on the word of three.
+One that was catching up took everything, since it might be copying from the last survivor. That needed no bytes, and made the expected failure pass. A liar then offered 40 posts at a rate of 4, among 12 members (one run each):
+
+| The liar | Found | Stored by the six honest holders |
+|---|--:|---|
+| offers them to its fellows | 4 | 4 each |
+| does that, and one fellow naps for 10 s | 40 | 40 at that one |
+| shows them in its own pages | 40 | 4 each |
+
+So the wrong guess was that repair is the way in. Readers take a signed post from any one page, and must: [one honest holder outweighs four liars](../../decisions/hearing-holders.md).
+
+**Why no evidence in the post helps.** Take a post that a release stored. It has its author's signature and nothing else, it stays valid for ever, and it must be found if one honest holder shows it beside four that deny it.
+A liar can sign the same bytes today, with a date of that time, and four honest holders then deny it. The reader gets the same packets in both cases. So any rule binds only later dates, and the liar chooses the date.
+
+| Evidence for later dates | What it costs | What it leaves |
+|---|---|---|
+| The admission, stored with each posting | 283 bytes, which about doubles a posting | Its signers can be checked for an hour, so the liar backdates by that. |
+| A slot that the author signs into the post, in the period of its date | A second signature once the slot is known, so another round trip for apps. Imports and two offline devices can have any number of posts in one period. | The liar takes the next period back. At the default rate one period's 30 posts fill a page of 20 anyway. |
+
+Expected to fail: `TestKnownBugOneReplicaSpreadsPostsThatWereNeverAdmitted`, `TestKnownBugOneReplicaShowsPostsThatWereNeverAdmitted`.
+
+**Loans stay.** A post that is planted on a returning peer has the same bytes as the last copy of one that its side saved, so it gets a lapsed slot. Three tests had switched loans off and expected it to stay out.
+They now run as shipped, plant 40 posts at a rate of 2, and check that each post which is found has had a slot of its own (`…CannotPlantAPostPastTheRate`).
 
 ## Admissions that are renewed and delivered at once: a fix failed
 
