@@ -168,7 +168,8 @@ func (j *job) tryOnce(d *delivery, record *posting.Record, pass wire.Pass) {
 // finishOf returns the author's word that a tombstone is finished, if there is no post to show its author's replicas.
 func (j *job) finishOf(record *posting.Record, d *delivery) []byte {
 	signer, signs := j.Signer(record.Author)
-	if !signs || record.Kind != posting.Tombstone || d.opens || j.shownPost != nil || d.term.Shard.Content() != shard.Posts {
+	finishes := record.Kind == posting.Tombstone && !d.opens && d.term.Shard.Content() == shard.Posts
+	if !signs || !finishes || j.shownPost != nil {
 		return nil
 	}
 	if claim, err := signer.Claim(posting.Slot{}, record.Sum); err == nil {

@@ -17,7 +17,7 @@ type finisher struct {
 	holder    peerid.ID
 }
 
-// doubtsFinish reports whether an entry is a finished tombstone of a post that this holder should have met, and has not.
+// doubtsFinish reports whether an entry is a finished tombstone of a post that this holder has never met.
 // One that is catching up cannot tell, and may be copying from the last survivor.
 func (r *Replica) doubtsFinish(e *shard.Entry) bool {
 	if e.Record == nil || e.Record.Kind != posting.Tombstone || e.Record.IsUnfinished() ||

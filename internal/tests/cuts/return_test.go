@@ -165,8 +165,8 @@ func TestASpareCopyGoesOnlyAsFarAsItsReplicasHoldIt(t *testing.T) {
 // planted is far more posts than their author's rate allows in the minutes of a test.
 const planted, plantersRate = 40, 2
 
-// expectOnlyLoans runs a story that ends some minutes after "beacon" was planted. A planted post may be the last copy of
-// a saved one, so it gets in on a slot that its gate lends. It must get in by no other way.
+// expectOnlyLoans runs a story that ends some minutes after "beacon" was planted. A planted post may be the last copy
+// of a saved one, so it gets in on a slot that its gate lends. It must get in by no other way.
 func expectOnlyLoans(t *testing.T, size int, story func(*Calendar)) {
 	OverDays(t, 0, 0, func(t *testing.T, c *Calendar) {
 		var mu sync.Mutex
