@@ -33,7 +33,7 @@ So a replica now restores the shards that it has copied, two minutes later. Refi
 **Cost.**
 
 - Three members can take posts past the rate in any range, with no day away. So can one that was on a side with two who are gone. `TestKnownBugThreeMembersBringAPostThatWasNeverAdmitted` shows it.
-  They can keep a range flagged by bringing ever more, and can put a post that was deleted before an upgrade under a late term. A post that carried its admission would end all of that, and alibis too.
+  They can keep a range flagged by bringing ever more. A post [cannot carry its admission](../bugs/hostile-peers/posts-without-admission.md), which would end that.
 - If all returners die while they are copied, the flag ends after half an hour, or at the replica's restart. It was a day. A lasting mark there would be the first option again.
 
 ## What no design can tell apart
