@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/base/network"
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/node"
@@ -77,6 +78,9 @@ func (d *inProcess) config(join []netip.AddrPort, conn *simnet.Conn) node.Config
 		Rand: f.config.Plan.Source("start", p.Index<<20|d.starts),
 		Wall: func() time.Time { return time.Now().Add(time.Duration(p.clockOffset.Load())) },
 		Log:  slog.New(slog.DiscardHandler),
+	}
+	if p.Task == plan.Extra {
+		config.UploadBitsPerSecond = plan.ExtraSpeed
 	}
 	config.Rate, config.Period, _ = network.ParseRate(s.Rate) // checked with the settings
 	if f.config.Log != nil {

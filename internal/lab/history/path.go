@@ -14,6 +14,8 @@ type Path struct {
 	Bytes int64
 	// Relays says that some were asked, and Busy that a peer refused.
 	Relays, Busy bool
+	// Stricken says that a blackout may have left one of its ranges under three working replicas.
+	Stricken bool
 }
 
 // PathOf takes the calls in the order in which they began.

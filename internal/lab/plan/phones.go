@@ -16,13 +16,15 @@ const burstSpeed = 1_000_000
 // Task is the one thing that a client does, so that its link shows what that costs. It has no other traffic or fault.
 type Task uint8
 
-// The tasks. A run with phones has a client for each.
+// The tasks. A run with phones has a client for each but the last.
 const (
 	NoTask Task = iota
 	Idle
 	WatchNothing
 	WatchAuthors
 	PostInBursts
+	// Extra sends the untimed load of a sampled run.
+	Extra
 )
 
 // drawDevices chooses the phones, the peers that never nap, and the bad links.
@@ -45,6 +47,19 @@ func (p *Plan) drawDevices() {
 		case draw < s.ThinLinks+s.JumpingLinks:
 			// The targets are set at the two ends, so a third of the links lie at each.
 			peer.SlowTrip = scenario.ShortestJump + (s.SlowestTrip-scenario.ShortestJump)*time.Duration(rng.IntN(3))/2
+		}
+	}
+}
+
+// ExtraSpeed is the upload of an extra, in bits a second. It stands for many peers, so it must never be short.
+const ExtraSpeed = 100_000_000
+
+func (p *Plan) drawExtras() {
+	s := &p.Settings
+	for i, left := 0, int(s.Extras*float64(s.Peers)); i < s.Peers && left > 0 && s.IsSample(); i++ {
+		if peer := &p.Peers[i]; peer.isPlainClient() && peer.Task == NoTask {
+			peer.Task, peer.Link.UpBitsPerSecond, peer.Link.DownBitsPerSecond = Extra, 0, 0
+			left--
 		}
 	}
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lab/check"
 	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/scenario"
+	"github.com/murmur-search/murmur/internal/lab/workload"
 )
 
 // SampleFile is where a part of the benchmark of the slowest searches keeps them, one JSON object a line.
@@ -38,6 +40,9 @@ type SampledSearch struct {
 	Bytes   float64 `json:"bytes"`
 	Rounds  int     `json:"rounds"`
 	Cause   string  `json:"cause"`
+	// Dying says that it came after a blackout. Stricken is that of history.Path.
+	Dying    bool `json:"dying,omitempty"`
+	Stricken bool `json:"stricken,omitempty"`
 	// Calls are those of a slow or flagged search, as the trace gives them.
 	Calls []string `json:"calls,omitempty"`
 }
@@ -58,10 +63,19 @@ func (r *Report) SampledSearches() (all []SampledSearch) {
 	if r.Ledger != nil {
 		scale = ratio(r.Ledger.Search.Bytes*r.Ledger.Search.Per, Number(charged))
 	}
-	t := r.newTracer()
+	t, from := r.newTracer(), time.Duration(0)
+	for _, phase := range r.record.Phases {
+		if phase.Name == history.Blackout {
+			from = phase.From
+		}
+	}
 	for _, out := range r.result.Answers {
-		if out.Class != "" && out.Weight.Rate > 0 {
+		if r.Run.Part == scenario.Deep && out.Class == workload.TopRung {
+			out.Weight = history.Weight{Stratum: workload.TopRung, Rate: 1}
+		}
+		if out.Class != "" && out.Weight.Rate > 0 && out.Due >= from {
 			s := t.sampledSearch(out)
+			s.Dying, s.Stricken = from > 0, out.Path.Stricken
 			s.Bytes = float64(scale) * float64(out.Path.Bytes)
 			all = append(all, s)
 		}

@@ -18,6 +18,8 @@ type Tail struct {
 	searches []SampledSearch
 	seeds    map[string]map[uint64]bool // by part
 	total    float64
+	// deep and dying are the searches through a million postings, and those after a blackout. Each is pooled apart.
+	deep, dying *Tail
 }
 
 // TailRow describes some of them.
@@ -34,6 +36,13 @@ type TailRow struct {
 
 // PoolTail gives each part the same weight, however many seeds it has.
 func PoolTail(searches []SampledSearch) *Tail {
+	t := pool(only(searches, func(s SampledSearch) bool { return s.Part != scenario.Deep && !s.Dying }))
+	t.deep = pool(only(searches, func(s SampledSearch) bool { return s.Part == scenario.Deep }))
+	t.dying = pool(only(searches, func(s SampledSearch) bool { return s.Dying }))
+	return t
+}
+
+func pool(searches []SampledSearch) *Tail {
 	t := &Tail{searches: slices.Clone(searches), seeds: map[string]map[uint64]bool{}}
 	for _, s := range searches {
 		if t.seeds[s.Part] == nil {
@@ -179,11 +188,44 @@ func (t *Tail) Basis() string {
 	return fmt.Sprintf("Seeds: %s. They stand for %.0f searches a second.", strings.Join(parts, ", "), t.total)
 }
 
-// WriteText writes the figures by class and by stratum, and divides the searches that took over so many ms by cause.
+// goalTable sets the figures beside the goals for them. It leaves out those that no run measured.
+func (t *Tail) goalTable() table {
+	tab := table{Head: []string{"At full size", "measured", "must reach", "goal"}}
+	if t.total > 0 {
+		rows := t.Rows()
+		all, slowest := rows[0], slices.MaxFunc(rows[1:], func(a, b TailRow) int { return cmp.Compare(a.P99, b.P99) })
+		tab.add(false, "all searches, p50 / p99", plain.format(all.P50)+" / "+plain.format(all.P99), "150 / 380", "140 / 300")
+		tab.add(false, "the slowest class, p99: "+slowest.Name, plain.format(slowest.P99), "450", "400")
+		tab.add(false, "with one round of lookups", percent(all.OneRound), "99", "")
+		tab.add(false, "flagged", percent(all.Flagged), "0.3", "0.1")
+		tab.add(false, "a search, kB", plain.format(all.Kilobytes), "50", "30")
+	}
+	if deep := t.deep; deep.total > 0 {
+		whole := deep.weigh(func(s *SampledSearch) bool { return !s.Flagged && !s.Lacking }) / Number(deep.total)
+		tab.add(false, fmt.Sprintf("whole through a million postings, of %d", len(deep.searches)), percent(whole), "99", "")
+	}
+	if t.dying.total > 0 {
+		tab.add(false, "after the deaths, p99 if "+keptThree.name, plain.format(t.dying.percentile(0.99, keptThree.has)),
+			"600", "")
+	}
+	return tab
+}
+
+var keptThree = group{"three replicas were left", func(s *SampledSearch) bool { return !s.Stricken }}
+
+// WriteText writes the figures by stratum and by class, and divides the searches that took over so many ms by cause.
 func (t *Tail) WriteText(w io.Writer, over Number) error {
-	fmt.Fprintf(w, "%s\nWaits are in ms. Shares are in %%, and those of slow searches are of all searches.\n", t.Basis())
-	return writeTables(w, []table{
-		t.waitTable("By class", t.classes()), t.causeTable(over, t.classes()),
-		t.waitTable("By stratum", t.strata()), t.causeTable(over, t.strata()),
-	})
+	fmt.Fprintln(w, "Waits are in ms. Shares are in %, and those of slow searches are of all searches.")
+	var tables []table
+	if t.total > 0 {
+		fmt.Fprintln(w, t.Basis())
+		tables = append(tables, t.waitTable("By stratum", t.strata()), t.causeTable(over, t.strata()),
+			t.waitTable("By class", t.classes()), t.causeTable(over, t.classes()))
+	}
+	if d := t.dying; d.total > 0 {
+		fmt.Fprintln(w, "After the deaths.", d.Basis())
+		groups := append(d.classes(), keptThree)
+		tables = append(tables, d.waitTable("After the deaths", groups), d.causeTable(over, groups))
+	}
+	return writeTables(w, append(tables, t.goalTable()))
 }

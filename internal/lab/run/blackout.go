@@ -3,9 +3,11 @@ package run
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
@@ -42,4 +44,15 @@ func (r *runner) survey(until time.Duration) {
 			r.requests.Go(func() { c.search(due, api.Request{Query: word}, "") })
 		}
 	}
+}
+
+// pathOf also notes, in a sample with a blackout, whether the search looked up a range that may have lost its majority.
+func (r *runner) pathOf(calls []history.Call) history.Path {
+	path := history.PathOf(calls)
+	if r.first != nil && r.Settings.IsSample() {
+		path.Stricken = slices.ContainsFunc(calls, func(c history.Call) bool {
+			return c.Sought != 0 && !r.plan.KeepsMajority(r.first.Successors(ring.Position(c.Sought)))
+		})
+	}
+	return path
 }

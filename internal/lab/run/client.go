@@ -71,7 +71,7 @@ func (c client) search(due time.Duration, request api.Request, probe string) his
 		})
 		return err
 	})
-	entry.Op, entry.Answer.Path = op, history.PathOf(calls)
+	entry.Op, entry.Answer.Path = op, c.pathOf(calls)
 	if probe == "" && c.worthTracing(entry.Op, entry.Answer.Partial, calls) {
 		entry.Answer.Calls = calls
 	}
@@ -97,7 +97,7 @@ func (c client) lookUp(due time.Duration, request api.Request, key string) histo
 		entry.Answer = recordAnswer(answer, func(p api.Profile) history.Profile { return history.Profile(p) })
 		return err
 	})
-	entry.Op, entry.Answer.Path = op, history.PathOf(calls)
+	entry.Op, entry.Answer.Path = op, c.pathOf(calls)
 	if key == "" && c.worthTracing(entry.Op, entry.Answer.Partial, calls) {
 		entry.Answer.Calls = calls
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/workload"
 )
 
@@ -62,6 +63,15 @@ func (r *runner) member(pick uint64) (client, bool) {
 	return client{runner: r, peer: peer}, peer != nil
 }
 
+// sender is member, or one of the extras for a request of theirs if the run has any.
+func (r *runner) sender(pick uint64, extra bool) (client, bool) {
+	if !extra || r.Settings.Extras == 0 {
+		return r.member(pick)
+	}
+	peer := r.fleet.Pick(pick, func(p *fleet.Peer) bool { return p.Task == plan.Extra && p.Awake() })
+	return client{runner: r, peer: peer}, peer != nil
+}
+
 // restedMember is member, among those that have not lately made a heavy request.
 func (r *runner) restedMember(request workload.Request, heavyAt map[*fleet.Peer]time.Duration) (client, bool) {
 	const rest = 20 * time.Second
@@ -82,7 +92,7 @@ func (r *runner) sendTraffic() {
 			if !r.until(request.Due) {
 				return
 			}
-			c, ok := r.member(request.Pick)
+			c, ok := r.sender(request.Pick, request.Extra)
 			if request.Heavy {
 				c, ok = r.restedMember(request, heavyAt)
 			}
@@ -177,11 +187,11 @@ func (c client) write(request workload.Request, backdated time.Time) (post, bool
 		c.requests.Go(func() { c.followUp(p, request.Due) })
 	}
 	if request.Probe {
-		c.requests.Go(func() { c.probe(p, request.Pick+1) })
+		c.requests.Go(func() { c.probe(p, request.Pick+1, request.Extra) })
 	}
 	if request.DeleteAfter > 0 && c.until(request.Due+request.DeleteAfter) {
 		// From another of the author's devices, as likely as not.
-		if other, ok := c.member(request.Pick + request.Pick%2); ok {
+		if other, ok := c.sender(request.Pick+request.Pick%2, request.Extra); ok {
 			other.removeFully(p)
 		}
 	}
@@ -240,10 +250,10 @@ func (c client) removeFully(p post) {
 }
 
 // probe looks for a new post from another peer until it is found.
-func (r *runner) probe(p post, pick uint64) {
+func (r *runner) probe(p post, pick uint64, extra bool) {
 	query, findable := workload.FindQuery(p.text, p.time)
 	for end := r.now() + probeFor; findable && r.now() < end; pick++ {
-		if c, ok := r.member(pick); ok {
+		if c, ok := r.sender(pick, extra); ok {
 			results := c.search(r.now(), api.Request{Query: query}, p.id).Answer.Results
 			if slices.ContainsFunc(results, func(found *history.Post) bool { return found.ID == p.id }) {
 				return

@@ -28,7 +28,7 @@ func (r *runner) startWeather() {
 		if p.SlowTrip > 0 {
 			r.weather.Go(func() { r.jump(p) })
 		}
-		if p.Task != plan.NoTask {
+		if p.Task != plan.NoTask && p.Task != plan.Extra {
 			r.weather.Go(client{runner: r, peer: p}.doTask)
 		}
 	}

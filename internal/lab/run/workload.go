@@ -22,6 +22,7 @@ func newWorkload(c *Config, rules network.Rules) (*workload.Workload, error) {
 	if s.IsSample() {
 		config.Sampling = workload.Sampling{
 			Part: s.Part, Peers: s.FullPeers, Posts: s.FullPast, Repeating: s.Repeating, Longest: s.LongList, Crowd: s.Crowd,
+			FirstRank: s.FirstRank, LastRank: s.LastRank, DuringEvent: s.Blackout > 0,
 		}
 	}
 	if config.Epoch.IsZero() {

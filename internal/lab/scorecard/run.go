@@ -38,6 +38,8 @@ type Config struct {
 	// Set overrides the settings of every trial, as NAME=VALUE.
 	Set   []string
 	Cores int
+	// AtOnce, unless 0, is how many runs share each core. Runs in virtual time leave half of theirs idle.
+	AtOnce int
 	// Scale shrinks peers, lists and crowds, for a rehearsal.
 	Scale float64
 	// Only names the trials to run. With none, all are.
@@ -65,7 +67,7 @@ func Make(ctx context.Context, c Config) (*Card, error) {
 	if err != nil {
 		return nil, err
 	}
-	runs, cores := make([]run, len(jobs)), semaphore.NewWeighted(int64(c.Cores))
+	runs, cores := make([]run, len(jobs)), semaphore.NewWeighted(int64(c.Cores*max(1, c.AtOnce)))
 	var running sync.WaitGroup
 	var printing sync.Mutex
 	for i, j := range jobs {

@@ -29,12 +29,18 @@ func (w *Workload) Authors() int {
 	return w.cfg.Peers * AuthorsPerPeer
 }
 
-// name spells one. With one initial, 16 names become one, which is so borne by as many of a 16th of the authors.
-func (s source) name(n int) string {
-	if s.initial != 0 {
-		return string(s.initial) + word(n)[1:]
+// name draws one. With one initial it draws until it has such a name, which is so borne by as many of a 16th of
+// the authors as it would be of all.
+func (s source) name(draw func() int) string {
+	for {
+		if name := word(draw()); s.initial == 0 || name[0] == s.initial {
+			return name
+		}
 	}
-	return word(n)
+}
+
+func (s source) skewedName(r *rand.Rand, names int, flatness float64) string {
+	return s.name(func() int { return 100 + skewed(r, names, flatness) })
 }
 
 // Author makes the i-th author.
@@ -64,9 +70,9 @@ func (s source) profile(r *rand.Rand, author, names int) Profile {
 // username makes names that often share a start, and now and then are the same.
 func (s source) username(author, name int) string {
 	r := s.random(forNames, author*namesPerAuthor+name)
-	username := s.name(100 + skewed(r, 20_000, 20))
+	username := s.skewedName(r, 20_000, 20)
 	if r.IntN(4) > 0 {
-		username += pick(r, []string{"", "_"}) + s.name(r.IntN(5000))
+		username += pick(r, []string{"", "_"}) + s.name(func() int { return r.IntN(5000) })
 	}
 	if r.IntN(3) == 0 {
 		username += strconv.Itoa(r.IntN(100))
@@ -80,9 +86,7 @@ func (s source) username(author, name int) string {
 // displayName is mostly a given name and a family name, of which there are more.
 func (s source) displayName(author, name int) string {
 	r := s.random(forNames, -1-(author*namesPerAuthor+name))
-	words := []string{
-		s.name(100 + skewed(r, 5000, 20)), s.name(100 + skewed(r, 100_000, 100)), s.name(100 + skewed(r, 100_000, 100)),
-	}
+	words := []string{s.skewedName(r, 5000, 20), s.skewedName(r, 100_000, 100), s.skewedName(r, 100_000, 100)}
 	words = words[:pick(r, []int{1, 2, 2, 2, 2, 3})]
 	for i, w := range words {
 		words[i] = strings.ToUpper(w[:1]) + w[1:]

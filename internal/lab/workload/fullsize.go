@@ -18,6 +18,9 @@ type Sample struct {
 	Postings int
 }
 
+// TopRung names the longest list.
+const TopRung = "list of 1,000,000"
+
 // Samples lists the ladder's rungs and the pairs.
 var Samples = []Sample{
 	{"list of 1,000", "rung1000", 1_000},
@@ -26,7 +29,7 @@ var Samples = []Sample{
 	{"list of 30,000", "rung30000", 30_000},
 	{"list of 100,000", "rung100000", 100_000},
 	{"list of 300,000", "rung300000", 300_000},
-	{"list of 1,000,000", "rung1000000", 1_000_000},
+	{TopRung, "rung1000000", 1_000_000},
 	{"pair, 30th word", "common30", 0},
 	{"pair, 100th word", "common100", 0},
 }

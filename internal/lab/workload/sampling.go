@@ -25,11 +25,17 @@ type Sampling struct {
 	Longest int
 	// Crowd is the share of the event's rates that the tag's part has. Zero chooses it by the run's size.
 	Crowd float64
+	// FirstRank and LastRank, unless 0, narrow the words that a part stands for.
+	FirstRank, LastRank int
+	// DuringEvent weighs the searches as they are during the event, and not over the whole storm.
+	DuringEvent bool
 }
 
 const (
-	// sampledRanks is how many of the commonest words the part for words stands for. The rest are rare.
-	sampledRanks = 4096
+	// commonRanks is how many of the commonest words have a part of their own. Those beyond sampledRanks are rare.
+	commonRanks, sampledRanks = 64, 4096
+	// The event counts as lasting fullEventLasts, of which the onset is the worst, however long a part runs it.
+	onset, fullEventLasts = 6 * time.Second, 30 * time.Second
 	// eventShare is the share of the time for which the event counts, however long a part runs it.
 	eventShare = 2.0 / 3
 	// hotPairShare is the share of the tag's searches that add a word.
@@ -48,11 +54,13 @@ type flow struct {
 // sample sets up the part's flows, and returns the texts of the past posts that they need, oldest first.
 func (w *Workload) sample() (past []string) {
 	r := w.random(forSampling, 0)
-	switch w.cfg.Sampling.Part {
+	switch s := w.cfg.Sampling; s.Part {
 	case scenario.RareWords:
 		return w.sampleRareWords(r)
 	case scenario.CommonWords:
-		return w.sampleCommonWords(r)
+		return w.sampleWords(r, cmp.Or(s.FirstRank, 1), cmp.Or(s.LastRank, commonRanks))
+	case scenario.MiddleWords:
+		return w.sampleWords(r, cmp.Or(s.FirstRank, commonRanks+1), cmp.Or(s.LastRank, sampledRanks))
 	case scenario.HotTag:
 		w.sampleTag()
 	case scenario.People:
@@ -84,10 +92,26 @@ func (w *Workload) weight(stratum string, oneIn float64) history.Weight {
 	return history.Weight{Stratum: stratum, Rate: oneIn / w.cfg.Duration.Seconds()}
 }
 
-// eventWeight is weight for a flow that lasts only as long as the event.
-func (w *Workload) eventWeight(stratum string, oneIn float64) history.Weight {
+// eventWeight is weight for a search at some time, in a flow that lasts only as long as the event.
+func (w *Workload) eventWeight(at time.Duration, stratum string, oneIn float64) history.Weight {
 	e := w.cfg.Events[0]
-	return history.Weight{Stratum: stratum, Rate: eventShare * oneIn / (e.To - e.From).Seconds()}
+	run, stoodFor := e.To-e.From, fullEventLasts
+	switch {
+	case w.cfg.Sampling.DuringEvent:
+		return w.weight(stratum, oneIn)
+	case run > onset && at < e.From+onset:
+		run, stoodFor = onset, onset
+	case run > onset:
+		run, stoodFor = run-onset, stoodFor-onset
+	}
+	share := eventShare * stoodFor.Seconds() / fullEventLasts.Seconds()
+	return history.Weight{Stratum: stratum, Rate: share * oneIn / run.Seconds()}
+}
+
+// extra marks a request that is there for its load.
+func extra(request Request) Request {
+	request.Extra = true
+	return request
 }
 
 func (g *generator) weighed(kind Kind, query string, weight history.Weight) Request {
@@ -105,14 +129,19 @@ func (w *Workload) sampleTag() {
 	crowd := cmp.Or(w.cfg.Sampling.Crowd, math.Sqrt(float64(w.cfg.Peers)/float64(w.cfg.Sampling.Peers)))
 	w.always(w.searchRate(), func(g *generator, _ time.Duration) Request { return g.page(Search, g.Query(g.r)) })
 	w.always(w.postRate(), (*generator).ordinaryPost)
-	w.inEvent(crowd*e.PostRate, func(g *generator, at time.Duration) Request { return g.publish(at, e.Tag) })
-	w.inEvent(crowd*e.SearchRate*(1-hotPairShare), func(g *generator, _ time.Duration) Request {
-		return g.weighed(Search, e.Tag, w.eventWeight("the tag alone", 1/crowd))
+	w.inEvent(crowd*e.PostRate, func(g *generator, at time.Duration) Request { return extra(g.publish(at, e.Tag)) })
+	// A reader that searched more often than at full size would know the relays better. The extras are the rest.
+	timed := min(crowd, float64(w.cfg.Peers)/float64(w.cfg.Sampling.Peers))
+	w.inEvent((crowd-timed)*e.SearchRate, func(g *generator, _ time.Duration) Request {
+		return extra(g.page(Search, v.hotQuery(g.r, e.Tag)))
 	})
-	w.inEvent(crowd*e.SearchRate*hotPairShare, func(g *generator, _ time.Duration) Request {
+	w.inEvent(timed*e.SearchRate*(1-hotPairShare), func(g *generator, at time.Duration) Request {
+		return g.weighed(Search, e.Tag, w.eventWeight(at, "the tag alone", 1/timed))
+	})
+	w.inEvent(timed*e.SearchRate*hotPairShare, func(g *generator, at time.Duration) Request {
 		word, weight := v.besideTag(g.r), history.Weight{}
 		if v.ranks[word] >= sampledRanks {
-			weight = w.eventWeight("the tag and a rare word", 1/crowd)
+			weight = w.eventWeight(at, "the tag and a rare word", 1/timed)
 		}
 		return g.weighed(Search, e.Tag+" "+v.words[word], weight)
 	})

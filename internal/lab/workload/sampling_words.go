@@ -9,13 +9,12 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/murmur-search/murmur/internal/lab/history"
 )
 
 // strata divides the commonest words by rank, and says how many are sampled from each span.
 var strata = []struct{ upTo, words int }{
-	{8, 1}, {16, 1}, {32, 1}, {64, 1}, {128, 2}, {256, 2}, {512, 3}, {1024, 3}, {2048, 3}, {sampledRanks, 3},
+	{8, 1}, {16, 1}, {32, 1}, {commonRanks, 1},
+	{128, 2}, {256, 2}, {512, 3}, {1024, 3}, {2048, 3}, {sampledRanks, 3},
 }
 
 const (
@@ -45,21 +44,25 @@ type sampledWord struct {
 	several, bystanders []string
 }
 
-// wordSampler makes the part for common words. Its posts hold only sampled words, so no other word costs anything.
+// wordSampler makes a part for words. Its posts hold only sampled words, so no other word costs anything.
 type wordSampler struct {
 	*Workload
 	r       *rand.Rand
 	sampled []*sampledWord
 	byWord  map[int32]int
+	// The words before first are too common for this part. They are only the others' partners in posts and queries.
+	first int
 	// standIns remembers what became of each real query.
 	standIns map[string]string
 	// padding brings a post to the corpus's mean length, and has no term.
 	padding string
 }
 
-func (w *Workload) sampleCommonWords(r *rand.Rand) (past []string) {
+func (w *Workload) sampleWords(r *rand.Rand, firstRank, lastRank int) (past []string) {
 	s := &wordSampler{Workload: w, r: r, byWord: map[int32]int{}, standIns: map[string]string{}}
-	s.chooseWords()
+	if s.chooseWords(firstRank, lastRank); s.first == len(s.sampled) {
+		return nil
+	}
 	s.addSearches()
 	s.addTagSearches()
 	s.addPosts()
@@ -85,7 +88,7 @@ func stratumName(stratum int) string {
 
 // chooseWords draws one from each equal span of a stratum, so that no odd word is in every seed. A stratum's only
 // word is its middle one, since those decide what a run costs.
-func (s *wordSampler) chooseWords() {
+func (s *wordSampler) chooseWords(firstRank, lastRank int) {
 	v := s.vocabulary
 	for i, stratum := range strata {
 		from, to := ranksOf(i)
@@ -95,10 +98,13 @@ func (s *wordSampler) chooseWords() {
 				within = s.r.Float64()
 			}
 			rank := from + int(float64(to-from-1)*(float64(n)+within)/float64(stratum.words))
-			if rank < len(v.ranked) {
+			if from < lastRank && rank < len(v.ranked) {
 				word := v.ranked[rank]
 				s.byWord[word] = len(s.sampled)
 				s.sampled = append(s.sampled, &sampledWord{word: word, stratum: i, chance: min(lift*v.share(word), 0.9)})
+				if to < firstRank {
+					s.first++
+				}
 			}
 		}
 	}
@@ -127,10 +133,10 @@ func (s *wordSampler) addSearches() {
 	each := rate / float64(drawn)
 	s.spread(alone, func(w *sampledWord) []string { return slices.Repeat([]string{v.words[w.word]}, w.alone) }, each)
 	s.spread(several, func(w *sampledWord) []string { return w.several }, each)
-	for _, w := range s.sampled {
+	for _, w := range s.sampled[s.first:] {
 		if len(w.bystanders) > 0 {
 			s.always(min(each*float64(len(w.bystanders)), mostBystanders), func(g *generator, _ time.Duration) Request {
-				return Request{Kind: Search, Query: pick(g.r, w.bystanders), Bare: true}
+				return Request{Kind: Search, Query: pick(g.r, w.bystanders), Bare: true, Extra: true}
 			})
 		}
 	}
@@ -139,13 +145,14 @@ func (s *wordSampler) addSearches() {
 func (s *wordSampler) keep(words []int32) {
 	v := s.vocabulary
 	switch i, isSampled := s.byWord[v.rarest(words)]; {
+	case isSampled && i < s.first:
 	case isSampled && len(words) == 1:
 		s.sampled[i].alone++
 	case isSampled:
 		s.sampled[i].several = append(s.sampled[i].several, s.standIn(i, words))
 	default:
 		for _, word := range words {
-			if i, isSampled := s.byWord[word]; isSampled {
+			if i, isSampled := s.byWord[word]; isSampled && i >= s.first {
 				s.sampled[i].bystanders = append(s.sampled[i].bystanders, v.spell(words))
 				return
 			}
@@ -220,27 +227,28 @@ func (s *wordSampler) addTagSearches() {
 	for i, w := range s.sampled {
 		rates[w.stratum] += rateOf(i)
 	}
-	for i, w := range s.sampled {
-		weight := s.eventWeight(stratumName(w.stratum), each*float64(inStratum[w.stratum])/rates[w.stratum])
-		s.inEvent(rateOf(i), func(g *generator, _ time.Duration) Request {
-			return g.weighed(Search, e.Tag+" "+v.words[w.word], weight)
+	for i, w := range s.sampled[s.first:] {
+		oneIn := each * float64(inStratum[w.stratum]) / rates[w.stratum]
+		s.inEvent(rateOf(s.first+i), func(g *generator, at time.Duration) Request {
+			return g.weighed(Search, e.Tag+" "+v.words[w.word], s.eventWeight(at, stratumName(w.stratum), oneIn))
 		})
 	}
 	s.inEvent(tagCrowd*e.SearchRate, func(g *generator, _ time.Duration) Request {
-		return g.weighed(Search, e.Tag, history.Weight{})
+		return extra(g.page(Search, e.Tag))
 	})
 }
 
-// addPosts adds those that hold a sampled word, with and without the tag.
+// addPosts adds those that hold one of the part's own words, with and without the tag.
 func (s *wordSampler) addPosts() {
-	e, some := s.fullEvent(), 1-s.lacking(0)
+	e, some := s.fullEvent(), 1-s.lacking(s.first)
 	post := func(tag string) func(*generator, time.Duration) Request {
 		return func(g *generator, at time.Duration) Request {
 			var words wordSet
-			for words == 0 {
+			for words>>s.first == 0 {
 				words = s.drawAmong(g.r, len(s.sampled))
 			}
-			return g.fate(at, Request{Kind: Publish, Author: g.ownAuthor(g.Authors()), Text: s.textOf(words) + tag})
+			author := g.ownAuthor(g.Authors())
+			return g.fate(at, Request{Kind: Publish, Author: author, Text: s.textOf(words) + tag, Extra: true})
 		}
 	}
 	s.always(s.fullRate(PostsPerSecond)/lift*some, post(""))

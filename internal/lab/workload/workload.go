@@ -94,7 +94,9 @@ func New(cfg Config) (*Workload, error) {
 	}
 	w := &Workload{source: source{seed: cfg.Seed}, cfg: cfg, ordinary: cfg.Peers * cfg.PostsPerPeer}
 	if cfg.Sampling.Part == scenario.People {
-		w.initial = consonants[cfg.Seed%uint64(initials)]
+		// Neighbouring initials have names that are about as common, so a few seeds in a row must spread over all.
+		const stride = 11
+		w.initial = consonants[cfg.Seed*stride%uint64(initials)]
 	}
 	posts := w.ordinary + 2*cfg.Ladder
 	for _, list := range cfg.LongLists {
