@@ -54,3 +54,22 @@ func TestTheTailCountsAGapAsInfiniteAndNamesMissingParts(t *testing.T) {
 		t.Error("a file of posts was taken for searches")
 	}
 }
+
+func TestDeepSearchesAndThoseAfterDeathsArePooledApart(t *testing.T) {
+	searches := []SampledSearch{
+		{Part: "rare", Class: check.OneWord, Weight: 1, Wait: 100},
+		{Part: "deep", Class: check.SeveralWords, Weight: 3, Wait: 800},
+		{Part: "deep", Class: check.SeveralWords, Weight: 1, Wait: 1500, Flagged: true},
+		{Part: "rare", Class: check.OneWord, Weight: 1, Wait: 500, Dying: true},
+		{Part: "rare", Class: check.OneWord, Weight: 1, Wait: 1200, Dying: true, Stricken: true},
+	}
+	var text bytes.Buffer
+	if err := PoolTail(searches).WriteText(&text, 400); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{"p50 / p99 100 / 100", "postings, of 2 75.00", "three replicas were left 500 600"} {
+		if !strings.Contains(strings.Join(strings.Fields(text.String()), " "), want) {
+			t.Errorf("no %q in\n%s", want, &text)
+		}
+	}
+}

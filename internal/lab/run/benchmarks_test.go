@@ -49,7 +49,8 @@ func TestEachPartOfTheTailIsCheckedAndWeighed(t *testing.T) {
 	var searches []report.SampledSearch
 	for _, part := range scenario.Parts {
 		record := mustPass(t, small(t, "tail-"+part, "peers=40", "nat=0%", "hostile=0%", "stalls=0%", "sleepers=0%",
-			"full-peers=2000", "full-past=100000", "long-list=500", "warmup=3s", "for=6s", "load=4", "suggestions=off"))
+			"full-peers=2000", "full-past=100000", "long-list=500", "warmup=3s", "for=6s", "load=4", "suggestions=off",
+			"extras=0%"))
 		searches = append(searches, report.New(record).SampledSearches()...)
 	}
 	rows := report.PoolTail(searches).Rows()
@@ -60,6 +61,37 @@ func TestEachPartOfTheTailIsCheckedAndWeighed(t *testing.T) {
 		if row.P50 < 50 || row.P50 > 400 || row.Kilobytes < 5 || row.OneRound < 0.7 {
 			t.Errorf("%+v", row)
 		}
+	}
+}
+
+func TestExtrasSendASamplesLoadAndDeathsAreTimedApart(t *testing.T) {
+	t.Parallel()
+	s := small(t, "tail-common", "peers=40", "hostile=0%", "stalls=0%", "sleepers=0%", "full-peers=2000",
+		"full-past=100000", "long-list=500", "warmup=3s", "for=6s", "blackout=30%", "blackout-at=3s")
+	record := mustPass(t, s)
+	writers := map[int]bool{}
+	for _, p := range record.Publishes {
+		writers[p.Peer] = true
+	}
+	if len(writers) == 0 || len(writers) > 8 {
+		t.Errorf("%d peers posted, and there are 8 extras", len(writers))
+	}
+	for _, search := range record.Searches {
+		if search.Weight.Rate > 0 && writers[search.Peer] {
+			t.Errorf("an extra made the timed search %q", search.Query)
+		}
+	}
+	searches, stricken := report.New(record).SampledSearches(), 0
+	for _, search := range searches {
+		if !search.Dying || search.Due < 3 {
+			t.Errorf("%+v is not of the time after the deaths", search)
+		}
+		if search.Stricken {
+			stricken++
+		}
+	}
+	if stricken == 0 || stricken == len(searches) {
+		t.Errorf("%d of %d searches met a range without its majority", stricken, len(searches))
 	}
 }
 

@@ -63,7 +63,13 @@ func TestThePartsStandForEverySearchOnce(t *testing.T) {
 func TestASampledWordHasItsTruePostsAndPast(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	w := sampleOf(t, scenario.CommonWords)
+	expectTrueWords(t, sampleOf(t, scenario.CommonWords), 4, 0)
+	expectTrueWords(t, sampleOf(t, scenario.MiddleWords), 20, commonRanks)
+}
+
+// expectTrueWords leaves out the posts a second of the partners, which are the words above a rank.
+func expectTrueWords(t *testing.T, w *Workload, words int, partners int32) {
+	t.Helper()
 	posts, past := map[string]float64{}, map[string]float64{}
 	for request := range w.Requests(0, 1) {
 		for _, word := range match.Words(request.Text) {
@@ -76,13 +82,16 @@ func TestASampledWordHasItsTruePostsAndPast(t *testing.T) {
 		}
 	}
 	maps.DeleteFunc(past, func(word string, _ float64) bool { return past["#"+word] > 0 }) // a tag is a word too
-	if len(past) != 20 {
+	if len(past) != words {
 		t.Errorf("the past has %d words", len(past))
 	}
 	v := w.vocabulary
 	for word, length := range past {
-		share := v.share(int32(slices.Index(v.words, word)))
-		near(t, "posts with "+word, posts[word], share*(500*30+150*20))
+		number := int32(slices.Index(v.words, word))
+		share := v.share(number)
+		if v.ranks[number] >= partners {
+			near(t, "posts with "+word, posts[word], share*(500*30+150*20))
+		}
 		if whole := share * sampledPosts; whole < longestSampled {
 			near(t, "the past of "+word, length, whole)
 		} else if length < 0.95*longestSampled {
@@ -95,13 +104,17 @@ func TestSampledNamesHaveTheirTrueBearers(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	sampled, whole := sampleOf(t, scenario.People), build(t, Config{Seed: 1, Peers: sampledPeers})
-	bearers := func(w *Workload) (n float64) {
+	bearers := func(w *Workload, prefix string) (n float64) {
 		for author := range w.Authors() {
-			if name := strings.ToLower(w.Past.Author(author).Profile.DisplayName); strings.HasPrefix(name, "no") {
+			if strings.HasPrefix(strings.ToLower(w.Past.Author(author).Profile.DisplayName), prefix) {
 				n++
 			}
 		}
 		return n
 	}
-	within(t, "display names that begin alike", bearers(sampled), bearers(whole), 0.15)
+	rank := 99
+	commonest := sampled.name(func() int { rank++; return rank })
+	for _, prefix := range []string{commonest[:2], commonest + " "} {
+		within(t, "display names that begin with "+prefix, bearers(sampled, prefix), bearers(whole, prefix), 0.15)
+	}
 }
