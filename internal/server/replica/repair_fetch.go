@@ -8,7 +8,6 @@ import (
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/hot/handover"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/reconcile"
@@ -47,7 +46,7 @@ func (r *Replica) take(from peerid.Peer, fetched *wire.Fetched, of *piece) (last
 			return last, 0, err
 		}
 		if wanted && (of == nil || !r.handovers.isDrained(&e, of.began)) {
-			entries = append(entries, e)
+			entries = append(entries, r.weighFinish(e, from.ID))
 		}
 	}
 	return last, len(entries), r.keepCopies(entries, fetched, of != nil && len(entries) > bulkAbove)
@@ -58,11 +57,7 @@ func (r *Replica) keepCopies(entries []shard.Entry, of *wire.Fetched, bulk bool)
 	if err := r.inherit(of); err != nil {
 		return err
 	}
-	if of.UnderAllTerms {
-		return r.keep(entries, bulk)
-	}
-	defer r.lateNoted.Raise()
-	return r.keepIf(entries, bulk, func(w store.Writer) error { return putLateNotes(w, entries) })
+	return r.keepOldPosts(entries, bulk)
 }
 
 // examine verifies an entry from a neighbour, unless it is of no use here.
