@@ -50,7 +50,7 @@ func tailCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringSliceVar(&parts, "parts", append(slices.Clone(scenario.Parts), scenario.Deep), "run only these `PARTS`")
 	flags.BoolVar(&dying, "dying", false, "kill a tenth of the peers during the event, and time the next 30 s")
-	flags.IntVar(&config.AtOnce, "at-once", 1, "run `N` seeds at once, which keeps the cores busier; each needs 40 GB")
+	flags.IntVar(&config.AtOnce, "at-once", 1, "run `N` seeds at once, which keeps the cores busier; each needs 55 GB")
 	flags.StringArrayVar(&config.Set, "set", nil, "override a setting of every part, as `NAME=VALUE`; may be repeated")
 	flags.Float64Var(&over, "over", 400, "divide the searches that took over so many `MS` by cause")
 	return cmd

@@ -27,7 +27,7 @@ func (c client) doTask() {
 		c.measureWatch(history.AuthorsWatch, c.load.AuthorsQuery(c.plan.Rand("watched", 0), watchedAuthors))
 	case plan.PostInBursts:
 		c.measureBursts()
-	case plan.NoTask:
+	case plan.NoTask, plan.Extra:
 	}
 }
 

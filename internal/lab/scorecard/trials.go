@@ -40,12 +40,12 @@ var trials = []trial{
 	{name: crowd, scenario: "crowd", seeds: 1, cores: 3, memory: 8},
 	{name: tenfold, scenario: "storm", seeds: 1, cores: 4, memory: 8,
 		set: []string{"mode=virtual", "peers=400", "load=10", "data=30", "warmup=25s", "lead-in=10s", "for=60s"}},
-	{name: Tail + "-common", scenario: "tail-common", seeds: 1, cores: 11, memory: 11},
-	{name: Tail + "-words", scenario: "tail-words", seeds: 1, cores: 6, memory: 8},
-	{name: Tail + "-tag", scenario: "tail-tag", seeds: 1, cores: 5, memory: 7},
-	{name: Tail + "-people", scenario: "tail-people", seeds: 1, cores: 5, memory: 5},
-	{name: Tail + "-deep", scenario: "tail-deep", seeds: 1, cores: 3, memory: 5},
-	{name: Tail + "-rare", scenario: "tail-rare", seeds: 1, cores: 2, memory: 3},
+	{name: Tail + "-common", scenario: "tail-common", seeds: 1, cores: 11, memory: 18},
+	{name: Tail + "-words", scenario: "tail-words", seeds: 1, cores: 6, memory: 9},
+	{name: Tail + "-tag", scenario: "tail-tag", seeds: 1, cores: 5, memory: 9},
+	{name: Tail + "-people", scenario: "tail-people", seeds: 1, cores: 5, memory: 8},
+	{name: Tail + "-deep", scenario: "tail-deep", seeds: 1, cores: 3, memory: 7},
+	{name: Tail + "-rare", scenario: "tail-rare", seeds: 1, cores: 2, memory: 4},
 }
 
 func (t *trial) isTail() bool { return strings.HasPrefix(t.name, Tail) }
