@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,7 +19,7 @@ import (
 
 // testdata/make-outbox tells the story of these folders.
 func TestTheLaterReleasesPendingWritesAreSaved(t *testing.T) {
-	for _, release := range []string{"second-release", "third-release", "fourth-release"} {
+	for _, release := range []string{"second-release", "third-release", "fourth-release", "fifth-release"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
@@ -50,6 +51,12 @@ func TestTheLaterReleasesPendingWritesAreSaved(t *testing.T) {
 				w.Expect("storm", kept, waiting, afterItsPurge)
 				if found := Must(w.Peers[1].People(w.Ctx, api.Request{Query: "egret"})); len(found.Results) != 1 {
 					t.Errorf("the pending profile: %+v", found)
+				}
+				if release == "fifth-release" {
+					list := Must(w.Peers[1].FollowMutes(w.Ctx, "", Must(w.Peers[0].Post(w.Ctx, kept.ID)).Results[0].Author, true))
+					if own := Must(w.Peers[0].Muted(w.Ctx)); len(own) != 20 || !slices.Equal(list.Keys, own) {
+						t.Errorf("it has muted %q, and its list has %q", own, list.Keys)
+					}
 				}
 			})
 		})
