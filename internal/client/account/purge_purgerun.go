@@ -177,19 +177,48 @@ func (r *purgeRun) sweep(ctx context.Context) error {
 		if r.Until > posting.OrderAt(a.clock.Now().Add(posting.ClockSlack)) { // the network's time has gone back
 			return cmp.Or(a.replacePurge(r.purge, r.heldOffline()), errUnlisted)
 		}
-		var taken []posting.ID
-		for _, post := range posts {
-			if _, unknown := a.publisher.Receipt(post.ID); r.takes(post.ID, unknown == nil) {
-				a.publisher.Found(post) // only one replica may have it
-				taken = append(taken, post.ID)
-			}
-		}
-		if err := r.deleteEach(ctx, taken); err != nil || !whole {
+		if err := r.deleteEach(ctx, r.taken(posts)); err != nil || !whole {
 			return cmp.Or(err, errUnlisted)
 		}
 		high = next
 	}
+	return r.sweepUnsettled(ctx)
+}
+
+// sweepUnsettled deletes the posts that the cutoff has taken off the author's shard. Its holders may need long to
+// clear their terms, and no list shows them meanwhile.
+func (r *purgeRun) sweepUnsettled(ctx context.Context) error {
+	cutoff, _ := r.signer.Tombstone(r.Record)
+	for r.Record.IsCutoff() {
+		posts, sure := r.account.publisher.Unsettled(ctx, r.Author)
+		taken := r.taken(slices.DeleteFunc(posts, r.hasDeleted)) // a liar may list those for ever
+		if !sure {
+			return errUnlisted
+		}
+		if err := r.deleteBy(ctx, cutoff, taken); err != nil || len(taken) == 0 {
+			return err
+		}
+	}
 	return nil
+}
+
+// taken returns the IDs of those of some posts that the purge deletes.
+func (r *purgeRun) taken(posts []*posting.Record) (ids []posting.ID) {
+	for _, post := range posts {
+		_, unknown := r.account.publisher.Receipt(post.ID)
+		if r.takes(post.ID, unknown == nil) && !slices.Contains(ids, post.ID) {
+			r.account.publisher.Found(post) // only one replica may have it
+			ids = append(ids, post.ID)
+		}
+	}
+	return ids
+}
+
+func (r *purgeRun) hasDeleted(post *posting.Record) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, has := r.states[post.ID]
+	return has
 }
 
 // ownPosts returns the posts that this peer knows of. It looks at the outbox first, since a post leaves that for a receipt.
@@ -222,7 +251,10 @@ func (r *purgeRun) deleteOwn(ctx context.Context) error {
 }
 
 // deleteEach returns once the delete of each post is saved, or has to wait.
-func (r *purgeRun) deleteEach(ctx context.Context, ids []posting.ID) error {
+func (r *purgeRun) deleteEach(ctx context.Context, ids []posting.ID) error { return r.deleteBy(ctx, nil, ids) }
+
+// deleteBy is deleteEach with the tombstones that a cutoff implies, which leave a pending post to its member's word.
+func (r *purgeRun) deleteBy(ctx context.Context, cutoff *posting.Record, ids []posting.ID) error {
 	var workers errgroup.Group
 	workers.SetLimit(purgeWidth)
 	for _, id := range ids {
@@ -230,6 +262,9 @@ func (r *purgeRun) deleteEach(ctx context.Context, ids []posting.ID) error {
 			tombstone, err := r.signer.Tombstone(id)
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
+			}
+			if cutoff != nil {
+				tombstone = cmp.Or(cutoff.TombstoneFor(id), tombstone)
 			}
 			state, err := r.account.publisher.DeleteInBulk(ctx, tombstone)
 			if err != nil && !errors.Is(err, api.ErrNotFound) { // which is a post that was stopped before it left

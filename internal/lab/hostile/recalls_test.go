@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/proto/wire"
@@ -70,6 +71,35 @@ func TestAPostAndAPurgeThatMeetByRepairEndInADelete(t *testing.T) {
 
 func (w *world) purgeOf(post *posting.Record) shard.Entry {
 	return w.recallOf(posting.PurgeID(post.Author, 1, post.ID.Order()+1, false))
+}
+
+// The author's shard lists no post, since its holders have deleted that there. They cannot yet clear its word.
+func TestAPurgeFinishesTheDeletesThatItsHoldersHaveBegun(t *testing.T) {
+	simulate(t, 20, func(w *world) {
+		post := must(w.writersKey().Post(time.Now().Add(-time.Minute), word))
+		stallDuties := on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
+			reply, err := c.honest()
+			if c.from.ID != w.writer.peer().ID {
+				reply.Body = wire.Ruling{Verdict: wire.Doubtful}
+			}
+			return reply, err
+		})
+		w.corrupt(w.holdersOf(w.writersShard()), []trick{stallDuties})
+		for _, d := range w.members {
+			d.rash = true
+		}
+		w.plantOnHolders(shard.Entry{Shard: wordShard(), Record: post}, w.purgeOf(post))
+		w.plant(w.replicas(w.writersShard())[:1], shard.Entry{Shard: w.writersShard(), Record: post})
+		w.startWithoutAppeals()
+		time.Sleep(2 * due)
+		w.expect([]string{post.ID.String()})
+		purge := api.Purge{All: true}
+		for receipt := (api.PurgeReceipt{}); receipt.State != api.Saved; purge.Until = receipt.Until {
+			receipt = must(w.writer.DeletePosts(w.ctx, purge))
+		}
+		time.Sleep(due)
+		w.expectNoPostOfTheWriter()
+	})
 }
 
 func TestAPurgeFindsAPostWhereTheAuthorsShardHasSplit(t *testing.T) {

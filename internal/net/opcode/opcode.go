@@ -61,10 +61,14 @@ const (
 	Trends   uint8 = 96
 
 	Refounded uint8 = 170
+
+	Unsettled uint8 = 222
 )
 
 // names does not compile if two methods share a code.
 var names = [256]string{
+	Unsettled: "unsettled",
+
 	Pair:     "pair",
 	Ping:     "ping",
 	Greet:    "greet",

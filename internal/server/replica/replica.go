@@ -154,8 +154,7 @@ func Start(cfg Config) (*Replica, error) {
 
 	wire.ReadMethod.Handle(cfg.Endpoint, r.serveRead)
 	wire.WatchMethod.Handle(cfg.Endpoint, r.serveWatch)
-	wire.AdmitMethod.Handle(cfg.Endpoint, r.gate.serveAdmit)
-	wire.LendMethod.Handle(cfg.Endpoint, r.gate.serveLend)
+	r.gate.start()
 	wire.WriteMethod.Handle(cfg.Endpoint, r.serveWrite)
 	wire.OfferMethod.Handle(cfg.Endpoint, r.serveOffer)
 	wire.OwesMethod.Handle(cfg.Endpoint, r.serveOwes)

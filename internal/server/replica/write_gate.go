@@ -29,6 +29,12 @@ func newGate(r *Replica) *gate {
 	return &gate{r: r, admitted: newAdmitted(), loans: newLoans(), cutoffPaces: newCutoffPaces()}
 }
 
+func (g *gate) start() {
+	wire.AdmitMethod.Handle(g.r.Endpoint, g.serveAdmit)
+	wire.LendMethod.Handle(g.r.Endpoint, g.serveLend)
+	wire.UnsettledMethod.Handle(g.r.Endpoint, g.serveUnsettled)
+}
+
 // expireClaims drops claims as their period ends. All peers do so at the same moment, since a lapsed
 // claim that one still holds is a difference that every comparison has to find again.
 func (g *gate) expireClaims() {

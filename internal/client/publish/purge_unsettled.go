@@ -1,0 +1,32 @@
+package publish
+
+import (
+	"context"
+
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/proto/quorum"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// Unsettled returns some of an author's posts that their shard has deleted, and whose terms may still show them.
+// sure is false if too few replicas have answered.
+func (p *Publisher) Unsettled(ctx context.Context, author posting.Key) (posts []*posting.Record, sure bool) {
+	at := shard.Author(author, shard.Posts).Home
+	round := quorum.Begin(ctx, p.Client, at, unhurried, quorum.Call(p.Client, wire.UnsettledMethod, author))
+	defer round.Close()
+	for round.Next() {
+		if sure = len(round.Answers()) >= ring.Quorum; sure && !round.AwaitsMore() {
+			break
+		}
+	}
+	for _, a := range round.Heard() {
+		for _, raw := range a.Body.Deleting {
+			if post, err := p.Verifier.Open(raw); err == nil && post.Kind == posting.Post && post.Author == author {
+				posts = append(posts, post)
+			}
+		}
+	}
+	return posts, sure
+}
