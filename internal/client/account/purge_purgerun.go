@@ -251,7 +251,9 @@ func (r *purgeRun) deleteOwn(ctx context.Context) error {
 }
 
 // deleteEach returns once the delete of each post is saved, or has to wait.
-func (r *purgeRun) deleteEach(ctx context.Context, ids []posting.ID) error { return r.deleteBy(ctx, nil, ids) }
+func (r *purgeRun) deleteEach(ctx context.Context, ids []posting.ID) error {
+	return r.deleteBy(ctx, nil, ids)
+}
 
 // deleteBy is deleteEach with the tombstones that a cutoff implies, which leave a pending post to its member's word.
 func (r *purgeRun) deleteBy(ctx context.Context, cutoff *posting.Record, ids []posting.ID) error {
