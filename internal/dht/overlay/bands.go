@@ -174,7 +174,7 @@ func (o *Overlay) resize(ctx context.Context) {
 	}
 	reach := t.reach
 	o.mu.Unlock()
-	if enough := want - want/8; t.loaded && min(reach[behind], reach[ahead]) >= enough {
+	if enough := want - want/slack(o.cfg.Rules); t.loaded && min(reach[behind], reach[ahead]) >= enough {
 		return
 	}
 

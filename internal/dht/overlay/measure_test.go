@@ -17,7 +17,10 @@ import (
 	"github.com/murmur-search/murmur/internal/net/transport"
 )
 
-var measured = flag.Int("members", 0, "run the measurements, with this many members")
+var (
+	measured     = flag.Int("members", 0, "run the measurements, with this many members")
+	sparseTables = flag.Bool("sparse", false, "measure a blackout among tables of four times the root of the members")
+)
 
 // measure runs a story that is too slow for every test run, and logs figures in virtual time.
 func measure(t *testing.T, story func(w *world, members int)) {
@@ -166,4 +169,46 @@ func (p *peer) timeRoutes(pos ring.Position) (took [2]time.Duration, routes []Ro
 		}
 	}
 	return took, routes
+}
+
+// TestMeasureBlackout logs the standing of those who outlive a third of the members, in the storm.
+func TestMeasureBlackout(t *testing.T) {
+	measure(t, func(w *world, members int) {
+		w.rules.Sparse = *sparseTables
+		w.prepared(members, 0)
+		ctx, cancel := context.WithCancel(w.t.Context())
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer cancel()
+		var busy sync.Map
+		lost, kept := w.peers[:members/3], w.peers[members/3:]
+		time.Sleep(30 * time.Second)
+		for _, peers := range [][]*peer{lost, kept} {
+			running.Go(func() { w.disturb(ctx, peers, &busy, simnet.Frozen, 0.05, 2*time.Second, 10*time.Second) })
+			running.Go(func() { w.disturb(ctx, peers, &busy, simnet.Asleep, 0.15, 30*time.Second, 5*time.Minute) })
+		}
+		time.Sleep(70 * time.Second)
+		for step := -2; step < 10; step++ {
+			if step == 0 {
+				for _, p := range lost {
+					p.host.Unplug()
+				}
+			}
+			bits := mean(w.upkeep(15 * time.Second)[members/3:])
+			var levels [3]int
+			borrowers, broken := 0, 0
+			for _, p := range kept {
+				if _, away := busy.Load(p); !away {
+					stands := p.Standing()
+					levels[stands.Level]++
+					borrowers, broken = borrowers+btoi(stands.Enrolled == 0), broken+btoi(stands.Breaks > 0)
+				}
+			}
+			p := kept[slices.IndexFunc(kept, func(p *peer) bool { _, away := busy.Load(p); return !away })]
+			p.mu.Lock()
+			w.t.Logf("%4d s: cut off, split and whole %v; %d borrow, %d have had a break; %.0f bit/s; one baseline is %v",
+				15*(step+1), levels, borrowers, broken, bits, p.baseline())
+			p.mu.Unlock()
+		}
+	})
 }

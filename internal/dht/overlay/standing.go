@@ -66,11 +66,11 @@ func (o *Overlay) Ousted(arc ring.Arc) bool {
 	return o.level() == standing.Whole && o.baseline().Ousted(arc)
 }
 
-// KeepsQuorum reports whether most of those who held a position before a split are on this side.
-func (o *Overlay) KeepsQuorum(pos ring.Position) bool {
+// Fenced returns the neighbours that this peer has fenced.
+func (o *Overlay) Fenced() []Member {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.baseline().KeepsQuorum(pos)
+	return o.baseline().Fenced(o.clock.Elapsed())
 }
 
 // Retired reports whether a member has lately been retired.

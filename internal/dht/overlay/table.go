@@ -296,6 +296,15 @@ func radius(rules network.Rules, size float64) uint64 {
 	return uint64(2 / math.Sqrt(size) * ringSize)
 }
 
+// slack returns the part of its radius by which a table may be too wide or too narrow. Neighbours' baselines must be
+// nearly the same, or both sides of a cut could have a Whole share of theirs. A table of a few dozen would never rest.
+func slack(rules network.Rules) uint64 {
+	if rules.Sparse {
+		return 6
+	}
+	return 16
+}
+
 // fit narrows a table that has grown too wide, and returns the radius that it should have.
 func (t *table) fit(rules network.Rules) uint64 {
 	size := t.size()
@@ -305,7 +314,7 @@ func (t *table) fit(rules network.Rules) uint64 {
 	want, wasWhole := radius(rules, size), isWhole(t.arc()) || t.widening
 	t.widening = want == halfRing
 	for d, reach := range t.reach {
-		if reach > want+want/4 {
+		if reach > want+want/slack(rules) {
 			t.reach[d] = want
 		}
 	}

@@ -58,7 +58,7 @@ func (s *State) giveUp(st *seat, now Time) {
 	if level, _ := s.At(now.Elapsed); level != Whole {
 		s.startedOver = now.Unix
 	}
-	s.heardOf = 0
+	s.heardOf, st.fences = 0, false
 	s.drop(st, Time{Running: now.Running})
 }
 
@@ -70,7 +70,7 @@ func (s *State) strikeEvicted(c *Census, now Time) {
 		st := &s.seats[i]
 		total, kept = total+btoi(st.counts), kept+btoi(st.counts && st.live && !st.struck)
 	}
-	mayStrike := s.Borrows() || spares(kept, total) || kept == s.live() && s.tableIsEveryone(c)
+	mayStrike := s.Borrows() || sparesBy(c.share(), kept, total) || kept == s.live() && s.tableIsEveryone(c)
 	for i := range s.seats {
 		st := &s.seats[i]
 		if st.listed && !st.live && (s.level == Whole && (mayStrike || !st.counts) || st.longGone(now)) {

@@ -35,6 +35,8 @@ type seat struct {
 	live, listed, counts, struck bool
 	// ousted says that most voters had it evicted at the last census, and contested that one had just heard from it.
 	ousted, contested bool
+	// fences says that dropping it fences it.
+	fences bool
 	// On the lease clock, seenAt is when it last spoke to us, and cameAt when it first entered the table in this run, or 0.
 	seenAt, cameAt time.Duration
 	// In running time, votedAt is when we last seated it in a vote.
@@ -96,6 +98,7 @@ func (s *State) Follow(arc ring.Arc, members iter.Seq[Member], now Time) {
 		for ; next < known && (m == nil || order(s.seats[next].Member, *m) < 0); next++ {
 			if st := &s.seats[next]; st.live && arc.Contains(st.Pos) {
 				st.live, st.ousted, st.contested, st.left = false, false, false, now
+				st.fences = s.mayFence(st.Member, now)
 			}
 		}
 	}
@@ -107,7 +110,7 @@ func (s *State) Follow(arc ring.Arc, members iter.Seq[Member], now Time) {
 				st.sharedAt, st.admittedAt = now.Unix, now.Unix
 				s.changes++
 			}
-			st.Member, st.live, st.listed = m, true, true
+			st.Member, st.live, st.listed, st.fences = m, true, true, false
 			next++
 		} else {
 			st := seat{Member: m, live: true, listed: true, cameAt: now.Elapsed, sharedAt: now.Unix}

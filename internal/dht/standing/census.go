@@ -37,7 +37,9 @@ type Census struct {
 	lead int
 	// listed is how many members the peer lists, itself included. Of those, counted are in its baseline and struck are struck.
 	listed, counted, struck int
-	borrows, quick          bool
+	// live is how many of the counted are in the table.
+	live           int
+	borrows, quick bool
 	// heardOf is as in State.
 	heardOf int
 	// sketch is that of its baseline.
@@ -48,14 +50,14 @@ type Census struct {
 	depleted bool
 	// sparse says that the table holds only part of the ring.
 	sparse bool
+	// large says that the network has been clearly large within the day.
+	large bool
 	// lopsided says that it has lost most of one half.
 	lopsided bool
 	// lately is the best level that the peer may have had within two Terms.
 	lately Level
 	// over says that no more votes will come.
 	over bool
-	// exact is as in Report.
-	exact bool
 }
 
 // voter is a member of the sample, with our seat for it as the census began.
@@ -100,7 +102,7 @@ func (s *State) Begin(first []peerid.Peer, suspects int, now Time, rng *rand.Ran
 	before, _ := s.At(now.Elapsed)
 	c := &Census{
 		began: now, before: before, lead: doubtLead, borrows: s.Borrows(), heardOf: s.heardOf,
-		sparse: s.arc.From != s.arc.To, lopsided: s.lopsided(s.self.Pos), exact: s.exact(now.Elapsed),
+		sparse: s.arc.From != s.arc.To, lopsided: s.lopsided(s.self.Pos),
 	}
 	if c.borrows {
 		for i := range s.seats {
@@ -117,6 +119,7 @@ func (s *State) Begin(first []peerid.Peer, suspects int, now Time, rng *rand.Ran
 	listed, unstruck := s.listed()
 	total, live := s.size()
 	c.listed, c.counted, c.struck, c.sketch = listed, total, listed-unstruck, s.sketch()
+	c.live, c.large = live, now.Elapsed < s.clearUntil
 	// The table is a fair sample of the baseline only while it holds nearly all of it.
 	if before == Whole && 8*(total-live) <= total {
 		c.lead = usualLead + againstCost*max(0, suspects-1)
@@ -140,7 +143,7 @@ func (s *State) Begin(first []peerid.Peer, suspects int, now Time, rng *rand.Ran
 	limit, givesUp := fullSample, before == Split && s.overdue(now)
 	if c.quick = before != Whole && s.found == before && !s.unsure && !givesUp && total > 2*quickSample; c.quick {
 		limit = quickSample
-	} else if !c.sparse && listed <= exactFrom || givesUp {
+	} else if !c.sparse && listed <= clearlyLarge || givesUp {
 		limit = len(s.seats)
 	}
 	s.draw(c, first, limit, rng)
@@ -245,8 +248,10 @@ func (c *Census) Hear(from peerid.Peer, vote Vote) {
 
 // Hopeful reports whether a few more votes may gain more than the level. They are only ever a few, since all
 // peers are hopeful at once when a crowd arrives, and the next census finds the news further spread.
+// But one that has had to ask most of its sample hears it out, or one dissent would stop every drop after a mass loss.
 func (c *Census) Hopeful() bool {
-	return c.Answers() < quickSample && (c.mayEnrol() || c.mayCarryMore()) || c.mayStrikeSome()
+	few := c.Answers() < quickSample || c.large && 2*c.asked > c.Size()
+	return few && (c.mayEnrol() || c.mayCarryMore()) || c.mayStrikeSome()
 }
 
 // mayStrikeSome reports whether the peer stands on the votes of the resigned, and may find some of those to spare.
@@ -273,7 +278,7 @@ func (c *Census) mayCarryMore() bool {
 		case c.proposals[i].kind() == oust:
 		case c.passes(agrees):
 			carried++
-		case reaches(wholeShare, c.others(agrees), c.Answers()):
+		case reaches(c.share(), c.others(agrees), c.Answers()):
 			near++
 		}
 	}
@@ -298,16 +303,20 @@ func (c *Census) Decided() bool {
 	}
 	level, left := c.lent()
 	// A borrower that has a level can afford to wait for as many votes as it needs to enrol.
-	enough := answers >= c.lead || c.before == CutOff && 2*answers > len(c.voters) || judge(answers+1, len(c.voters)+1) == Whole
+	enough := answers >= c.lead || c.before == CutOff && 2*answers > len(c.voters) ||
+		c.judge(answers+1, len(c.voters)+1) == Whole
 	if c.mayBorrow() && level == Whole && left > Term/3 && enough && 2*c.lenders(Whole) > c.asked-c.far() {
 		return true
 	}
 	return !c.borrows && c.asked == len(c.voters) && c.hopeless() && c.reunited()
 }
 
+func (c *Census) judge(votes, total int) Level { return judgeBy(c.share(), votes, total) }
+
 // hopeless reports whether too many have voted against the peer for it to be Whole, whatever the rest say.
 func (c *Census) hopeless() bool {
-	return judge(c.total()-c.count(func(v *voter) bool { return v.counts && v.heard && !v.seats() }), c.total()) != Whole
+	against := c.count(func(v *voter) bool { return v.counts && v.heard && !v.seats() })
+	return c.judge(c.total()-against, c.total()) != Whole
 }
 
 // others counts the voters that have been asked, and count this peer as well.
@@ -374,7 +383,8 @@ func (c *Census) shows(votes, asked int) bool { return votes >= c.lead+againstCo
 // short reports whether less than a Whole share of the firm members has answered, and has not struck this peer.
 func (c *Census) short() bool {
 	answers := func(v *voter) bool { return v.firm() && v.Seat >= Missing }
-	return !c.shows(c.others(answers), c.others((*voter).firm)) && judge(c.count(answers), c.among((*voter).firm)) != Whole
+	return !c.shows(c.others(answers), c.others((*voter).firm)) &&
+		c.judge(c.count(answers), c.among((*voter).firm)) != Whole
 }
 
 // overruled reports whether most voters are short. If the peer has missed a change, most of any Whole share has seen it.
@@ -386,8 +396,8 @@ func (c *Census) overruled() bool {
 // isWhole reports whether those who are for something are a Whole share of total.
 func (c *Census) isWhole(isFor func(*voter) bool, total int) bool {
 	votes := c.count(isFor)
-	if judge(votes, total) != Whole || reaches(ampleShare, votes, total) {
-		return judge(votes, total) == Whole
+	if c.judge(votes, total) != Whole || reaches(ampleShare, votes, total) {
+		return c.judge(votes, total) == Whole
 	}
 	// Some voters may count on another side too, or have been dropped there. The rest must leave it no majority.
 	sure := c.count(func(v *voter) bool {
@@ -395,7 +405,7 @@ func (c *Census) isWhole(isFor func(*voter) bool, total int) bool {
 	})
 	// With no vote to spare, its baseline must not be larger either.
 	larger := func(v *voter) bool { return v.counts && int(max(v.Listed, v.Counted)) > c.listed }
-	return 2*sure >= total && (spares(votes, total) || c.count(larger) == 0)
+	return 2*sure >= total && (sparesBy(c.share(), votes, total) || c.count(larger) == 0)
 }
 
 // unknown returns a number of voters' share of the members that we lack of a longer list.
@@ -432,8 +442,8 @@ func (c *Census) prevails(isFor func(*voter) bool) bool {
 	answering := func(v *voter) bool { return v.heard && v.counts }
 	both := func(v *voter) bool { return answering(v) && isFor(v) }
 	votes, total := c.count(both), c.total()
-	return c.shows(c.others(both), c.others(answering)) || judge(votes, total) == Whole ||
-		c.Exhausted() && reaches(ampleShare, votes, c.count(answering)) && (c.borrows || judge(total-votes, total) != Whole)
+	return c.shows(c.others(both), c.others(answering)) || c.judge(votes, total) == Whole ||
+		c.Exhausted() && reaches(ampleShare, votes, c.count(answering)) && (c.borrows || c.judge(total-votes, total) != Whole)
 }
 
 func (c *Census) findsWhole() bool { return !c.lopsided && c.stands((*voter).seats) && !c.overruled() }
@@ -443,7 +453,7 @@ func (c *Census) finding() Level {
 	switch {
 	case c.findsWhole():
 		return Whole
-	case c.hasSide(func(v *voter) bool { return c.exact || !v.Unbacked }):
+	case c.hasSide(func(v *voter) bool { return c.large || !v.Unbacked }):
 		return Split
 	default:
 		return CutOff

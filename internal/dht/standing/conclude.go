@@ -81,9 +81,6 @@ func (s *State) Conclude(c *Census, now Time) (out Outcome) {
 	s.redate(c)
 	s.amend(c, now)
 	s.noteSurplus(c)
-	if s.level == Whole {
-		s.noteExact(c)
-	}
 	out.Broken = s.breaks != breaks || len(s.contested) > contested
 	out.Unsettled = s.level == Whole && (s.changing() || s.Borrows()) || s.level == Split && c.reunited()
 	out.Deadlocked = !s.Borrows() && s.Stuck(now.Elapsed) && c.allAnswered()
@@ -93,8 +90,7 @@ func (s *State) Conclude(c *Census, now Time) (out Outcome) {
 // takeNote keeps what the peer's own votes will say of this census, whatever level comes of it.
 func (s *State) takeNote(c *Census, now Time) {
 	s.noteLarge(c, now)
-	s.hearExact(c)
-	c.over, c.exact = true, s.exact(now.Elapsed)
+	c.over = true
 	for _, v := range c.voters[:c.asked] {
 		if st := s.find(v.Member); st != nil && v.Vote != (Vote{}) {
 			s.active(st, now)
@@ -144,7 +140,7 @@ func (s *State) read(c *Census, now Time) reading {
 func (s *State) choose(c *Census, r reading, now Time) course {
 	patient := c.began.Elapsed-r.heldBackAt < Term
 	switch {
-	case r.votersLag(c):
+	case r.votersLag(c), r.mayBeUnlucky(c):
 		return retry
 	case r.betterLent(c, now):
 		// Its side may need the vote that a borrower has no more, and may just have stalled or restarted.
@@ -176,6 +172,11 @@ func (r reading) votersLag(c *Census) bool {
 		c.carries(func(v *voter) bool { return v.heard })
 }
 
+// mayBeUnlucky reports whether a Whole peer's sample has fallen short of a share that its table still has.
+func (r reading) mayBeUnlucky(c *Census) bool {
+	return r.before == Whole && r.found == Split && !c.borrows && c.share() == largeShare
+}
+
 // majorityStays reports whether a Split peer's bare majority is there, and may only have heard of newcomers first.
 func (r reading) majorityStays(c *Census) bool {
 	return r.before == Split && r.found == CutOff && !c.borrows && 2*c.count((*voter).sides) > c.total()
@@ -190,8 +191,8 @@ func (r reading) betterLent(c *Census, now Time) bool {
 // stand grants the level that the peer's own baseline gives.
 func (s *State) stand(c *Census, r reading) {
 	if r.found == Split {
-		s.breaks += btoi(r.before != Split && !c.exact)
-		if r.before == Whole && !c.exact {
+		s.breaks += btoi(r.before != Split)
+		if r.before == Whole {
 			s.splitBreak = s.breaks
 		}
 		s.horizons = []horizon{{s.self.Pos, s.splitReach(c)}}
@@ -231,7 +232,7 @@ func (s *State) borrow(c *Census, before, lent Level) {
 	if s.moved && s.newcomer {
 		evicted = false // they mean its old seat
 	}
-	if !c.borrows || before == CutOff || lent == Split && before != Split && !c.exact || lent == Whole && evicted {
+	if !c.borrows || before == CutOff || lent == Split && before != Split || lent == Whole && evicted {
 		s.breaks++
 	}
 	// Fellow newcomers seat each other without a vote, so only the others can say that we are in the baseline.
@@ -264,6 +265,7 @@ func (s *State) enrol(since int64) {
 	if since != s.enrolled {
 		s.enrolled, s.newcomer, s.returning = since, false, s.returning && since == 0
 		s.disowned, s.heardOf = nil, 0
+		s.forgetFences()
 		s.saveSoon()
 	}
 }

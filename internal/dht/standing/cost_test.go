@@ -43,9 +43,9 @@ func TestACensusAsksFewMoreForTheSakeOfItsMotions(t *testing.T) {
 
 func TestALargeCensusIsASampleEvenIfItsTableHoldsEveryone(t *testing.T) {
 	long.Test(t)
-	w := grownWorld(t, exactFrom+1)
+	w := grownWorld(t, clearlyLarge+1)
 	p := w.peers[0]
-	w.cut(w.peers[:exactFrom*2/5])
+	w.cut(w.peers[:clearlyLarge*2/5])
 	for _, after := range []time.Duration{0, LostAfter + time.Hour} {
 		w.skip(after)
 		if c := w.ask(p); c.asked > fullSample {

@@ -77,63 +77,47 @@ func grownWorld(t *testing.T, n int) *world {
 	return w
 }
 
-func TestOnlyASplitOfAClearlyLargeNetworkLeavesAnswersWhole(t *testing.T) {
+func TestOnlyAClearlyLargeNetworkIsWholeOnTheLowerShare(t *testing.T) {
 	long.Test(t)
-	for size, exact := range map[int]bool{largeFrom - 1: false, exactFrom - 1: false, exactFrom: true} {
+	for size, want := range map[int]Level{largeFrom - 1: Split, clearlyLarge - 1: Split, clearlyLarge: Whole} {
 		w := grownWorld(t, size)
-		most, rest := w.peers[:size*55/100], w.peers[size*55/100:]
-		before := most[0].Report(w.now.Elapsed)
+		most, rest := w.peers[:size*60/100], w.peers[size*60/100:]
 		w.cut(most)
 		w.evict(most[0], rest...)
 		w.evict(rest[0], most...)
 		w.census(most[0], rest[0])
-		w.expect(Split, most[0])
-		if after := most[0].Report(w.now.Elapsed); after.Unsure() == exact || (after.Breaks == before.Breaks) != exact {
-			t.Errorf("the majority of %d reports %+v", size, after)
-		}
-		if saves := most[0].Report(w.now.Elapsed).Saves(); saves != (size < largeFrom) {
+		w.expect(want, most[0])
+		if saves := most[0].Report(w.now.Elapsed).Saves(); saves != (size < largeFrom || want == Whole) {
 			t.Errorf("the majority of %d saves: %t", size, saves)
 		}
 		w.expect(CutOff, rest[0])
 	}
 }
 
-func TestALargeSplitIsFlaggedBeforeAnySideStartsOver(t *testing.T) {
+func TestABareMajorityOfALargeNetworkSavesNothingAndHasABreak(t *testing.T) {
 	long.Test(t)
-	w := grownWorld(t, exactFrom)
-	most, rest := w.peers[:exactFrom*55/100], w.peers[exactFrom*55/100:]
+	w := grownWorld(t, clearlyLarge)
+	most, expectBreaks := w.peers[:clearlyLarge*57/100], w.watchBreaks()
 	w.cut(most)
-	w.restart(most[0])
-	w.skip(LongAway - 90*time.Minute)
+	w.census(most[0])
+	w.expect(Whole, most[0]) // one sample may be unlucky
+	w.skip(Term)
 	w.census(most[0], most[0])
-	w.skip(time.Minute)
-	w.census(most[0], most[0])
-	if report := most[0].Report(w.now.Elapsed); report.Level != Split || report.Unsure() {
-		t.Errorf("a peer that has restarted reports %+v", report)
-	}
-
-	w.skip(90 * time.Minute)
-	w.census(most[0], most[0], rest[0], rest[0])
-	w.expect(CutOff, rest[0])
-	if !most[0].Report(w.now.Elapsed).Unsure() {
-		t.Error("the majority's answers are still whole")
+	w.expect(Split, most[0])
+	if expectBreaks(most[0]); most[0].Report(w.now.Elapsed).Saves() {
+		t.Error("it saves")
 	}
 }
 
-// Those who have missed that the network has grown would save for re-formed sets.
-func TestAPeerIsNotExactWhileManyVotersTakeTheNetworkForSmall(t *testing.T) {
+// Those who have missed that the network has grown would save while they are Split.
+func TestTheShareStaysHighWhileManyVotersTakeTheNetworkForSmall(t *testing.T) {
 	long.Test(t)
-	w := grownWorld(t, exactFrom)
-	for _, p := range w.peers[exactFrom-largeFrom/2:] {
+	w := grownWorld(t, clearlyLarge)
+	most := w.peers[:clearlyLarge*60/100]
+	for _, p := range most[len(most)*2/3:] {
 		p.largeUntil = 0
 	}
-	for _, p := range w.peers[:100] {
-		p.exactUntil, p.boundLead = 0, 0
-		for range 20 {
-			w.census(p)
-		}
-		if p.Report(w.now.Elapsed).Exact {
-			t.Fatalf("%v is exact", p)
-		}
-	}
+	w.cut(most)
+	w.census(most[0])
+	w.expect(Split, most[0])
 }

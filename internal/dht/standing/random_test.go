@@ -21,7 +21,9 @@ type family struct {
 	seeds  uint64
 	failed []uint64 // each once did
 	// A network has at least size peers and fewer than size+spread.
-	size, spread, sparseFrom int
+	size, spread, sparseFrom, leastTable int
+	// liars is the percentage of its first peers that lie.
+	liars int
 	// faults are drawn evenly. They strike up to one in share of the peers.
 	faults []fault
 	share  int
@@ -41,6 +43,8 @@ const (
 	lag
 	jump
 	arcCut
+	halve
+	rollBack
 )
 
 var (
@@ -52,6 +56,8 @@ var (
 		{name: "turnover", seeds: 60, size: 8, spread: 20, faults: []fault{grow, grow, grow, shrink, shift, wake, sleep, sleep, lag, lag}, share: 3},
 		{name: "clocks", seeds: 60, size: 5, spread: 16, faults: append([]fault{jump, jump, jump, jump}, plainFaults...), share: 3},
 		{name: "sparse", seeds: 6, failed: []uint64{13, 49, 69, 127, 460, 545, 1194, 1291, 10681, 302339, 302581, 302681, 302830, 303457}, size: 80, spread: 30, sparseFrom: 55, faults: append([]fault{arcCut, arcCut, jump}, plainFaults...), share: 3},
+		{name: "fences", seeds: 2, size: 180, spread: 60, sparseFrom: 120, leastTable: 120, liars: 5, share: 4,
+			faults: []fault{arcCut, arcCut, halve, halve, grow, grow, shrink, arrive, arrive, sleep, wake, reboot, rollBack}},
 	}
 )
 
@@ -74,8 +80,11 @@ func TestAnySequenceOfCutsLeavesOneWholeSideAndHeals(t *testing.T) {
 
 func (f family) play(t *testing.T, seed uint64) {
 	w := newWorld(t, f.size+int(seed%uint64(f.spread)), seed)
-	if w.sparseFrom = f.sparseFrom; f.sparseFrom != 0 {
+	if w.sparseFrom, w.leastTable = f.sparseFrom, f.leastTable; f.sparseFrom != 0 {
 		w.run(30 * time.Second)
+	}
+	for i, p := range w.peers {
+		p.lies, p.backup = i < len(w.peers)*f.liars/100, p.disk
 	}
 	var island []*peer
 	for range 12 {
@@ -83,6 +92,9 @@ func (f family) play(t *testing.T, seed uint64) {
 		w.run(time.Duration(1+w.rng.IntN([]int{6, 25, 60}[w.rng.IntN(3)])) * time.Second)
 	}
 
+	if w.t.Log(w.passedOver, "were passed over"); f.liars > 0 {
+		return // the liars' own states are not kept in order
+	}
 	w.heal()
 	nap(w.peers, false)
 	w.run(time.Minute)
@@ -111,6 +123,21 @@ func (w *world) disturb(f family, island []*peer) []*peer {
 		story, some = "the cut moves to the arc of", slices.Concat(w.ring, w.ring)[w.rng.IntN(len(w.ring)):][:2*len(some)]
 		island = some
 		w.cut(island)
+	case halve:
+		story, some = "the cut moves to about half:", nil
+		for _, n := range w.rng.Perm(len(w.peers))[:len(w.peers)*(38+w.rng.IntN(13))/100] {
+			some = append(some, w.peers[n])
+		}
+		island = some
+		w.cut(island)
+	case rollBack:
+		story, some = "old disks for", some[:(len(some)+7)/8]
+		for _, p := range some {
+			if len(p.backup.Seats) > 0 {
+				p.disk = p.backup
+				w.restart(p)
+			}
+		}
 	case thirdSide:
 		story = "a third side forms of"
 		w.cut(others, some)

@@ -4,6 +4,8 @@ package standing
 // what liars, copies, old disks and the errors of a sample have to make up before an answer can be wrong.
 const (
 	wholeShare = 62
+	// largeShare is the Whole share where no Split side saves. Two of those overlap by 16 points.
+	largeShare = 58
 	// ampleShare leaves no majority to the rest, even if they have dropped half of the baseline.
 	ampleShare = 75
 	// manyShare is more voters than liars are taken to be.
@@ -13,11 +15,13 @@ const (
 func reaches(share, votes, total int) bool { return 100*votes >= share*total }
 
 // judge gives the level of a side that holds some of total votes. At most one side has a level.
-func judge(votes, total int) Level {
+func judge(votes, total int) Level { return judgeBy(wholeShare, votes, total) }
+
+func judgeBy(share, votes, total int) Level {
 	switch {
 	case 2*votes <= total:
 		return CutOff
-	case reaches(wholeShare, votes, total) || total-votes <= 2:
+	case reaches(share, votes, total) || total-votes <= 2:
 		return Whole
 	default:
 		return Split
@@ -26,4 +30,8 @@ func judge(votes, total int) Level {
 
 // spares reports whether votes are a Whole share that has two members in common with every majority.
 // Two of three, and three of five, have only one.
-func spares(votes, total int) bool { return reaches(wholeShare, votes, total) && votes > (total+1)/2 }
+func spares(votes, total int) bool { return sparesBy(wholeShare, votes, total) }
+
+func sparesBy(share, votes, total int) bool {
+	return reaches(share, votes, total) && votes > (total+1)/2
+}

@@ -129,10 +129,8 @@ type State struct {
 	splitBreak int
 	// largeUntil is the running time until which some table may hold only part of the ring, or 0.
 	largeUntil time.Duration
-	// exactUntil is the elapsed time until which every side of a cut will allow for such tables.
-	exactUntil time.Duration
-	// boundLead is the lead of the voters who will, over several censuses, since one may ask only six.
-	boundLead int
+	// clearUntil is the elapsed time until which every side of a cut will allow for such tables.
+	clearUntil time.Duration
 
 	// deadlockedAt is the running time since which every search has found all to be stuck.
 	deadlockedAt *time.Duration
@@ -178,9 +176,8 @@ type Report struct {
 	// Contested are the places of neighbours that it has evicted, and that its voters still hear from. They
 	// may be Whole too, beyond a cut that others bridge, and may re-form a set that passes over them.
 	Contested []ring.Position
-	// Large says that some table may hold only part of the ring, and Exact that every side of a cut knows so.
-	// None then saves writes unless it is Whole, so a majority's answers lack nothing.
-	Large, Exact bool
+	// Large says that some table may hold only part of the ring. No side then saves writes unless it is Whole.
+	Large bool
 	// Doubled says that another process may have this peer's key.
 	Doubled bool
 	// WasDoubled says that this has been so within a day. Where tables differ, both processes can have been Whole since.
@@ -193,9 +190,6 @@ func (r Report) OnlySplitSince(breaks int) bool {
 	return r.Breaks == breaks || r.Breaks == breaks+1 && r.Breaks == r.splitBreak && r.splitBreak != 0
 }
 
-// Unsure reports whether the level alone makes every answer partial.
-func (r Report) Unsure() bool { return r.Level == Split && !r.Exact }
-
 // Saves reports whether the level lets the peer acknowledge writes.
 func (r Report) Saves() bool { return r.Level == Whole || r.Level == Split && !r.Large }
 
@@ -203,7 +197,7 @@ func (r Report) Saves() bool { return r.Level == Whole || r.Level == Split && !r
 func (s *State) Report(now time.Duration) Report {
 	level, _ := s.At(now)
 	return Report{
-		Level: level, Breaks: s.breaks, WholeAt: s.wholeAt.Unix, Large: s.large(), Exact: s.exact(now),
+		Level: level, Breaks: s.breaks, WholeAt: s.wholeAt.Unix, Large: s.large(),
 		Enrolled: s.enrolled, StartedOver: s.startedOver, Contested: s.contested, Doubled: s.doubled.suspected,
 		WasDoubled: s.doubled.lately, splitBreak: s.splitBreak,
 	}
@@ -248,7 +242,7 @@ func (s *State) Lapse() { s.level, s.until = CutOff, 0 }
 // Confirms reports whether the peer may save writes at pos for a re-formed set that ends at last.
 // The members that the set passes over must be evicted by most voters, or they could still be
 // Whole. A Split peer must also be near, so that they can find it when the split has healed.
-// In a large network it may pass only over a convicted quorum.
+// In a large network it may pass only over a convicted quorum, and other sets need fences.
 // It does not wait for those at the convicted places, who would keep no rule anyway.
 func (s *State) Confirms(pos, last ring.Position, now time.Duration, convicted ...ring.Position) bool {
 	level, _ := s.At(now)

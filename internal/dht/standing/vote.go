@@ -107,8 +107,6 @@ type Vote struct {
 	Far bool `cbor:"16,keyasint,omitzero"`
 	// LargeFor is the hours for which it will go on allowing for tables that hold part of the ring.
 	LargeFor uint8 `cbor:"17,keyasint,omitzero"`
-	// ExactFor is the hours for which it knows that every side will. A Whole voter leaves it out.
-	ExactFor uint8 `cbor:"18,keyasint,omitzero"`
 	// Retiring says that it has a Word worth asking for.
 	Retiring bool `cbor:"19,keyasint,omitzero"`
 	// AdmittedAt is the Unix time at which it last took the asker into a table that had gone on without it, or 0.
@@ -153,9 +151,6 @@ func (s *State) Vote(asker Member, motions []Motion, now Time) Vote {
 		}
 	}
 	s.describeBaseline(&v)
-	if level != Whole {
-		v.ExactFor = s.exactFor(now)
-	}
 	if v.Counted == ring.Quorum {
 		v.Enrolled = s.enrolled
 	}
@@ -269,6 +264,8 @@ func (s *State) proposals(level Level, rng *rand.Rand) []proposal {
 		switch {
 		case st.live && (st.struck && level != CutOff || !st.counts && level == Whole), learns && st.awaitsFirstSeat():
 			others = append(others, s.propose(enter, st))
+		case st.struck && !st.live && st.fences && level == Whole:
+			urgent = append(urgent, s.propose(leave, st))
 		case st.struck && !st.live && level != CutOff:
 			others = append(others, s.propose(leave, st))
 		}

@@ -36,6 +36,10 @@ type world struct {
 	cutAt time.Duration
 	// sparseFrom is the size of network from which tables hold only part of the ring, or 0 if they never do.
 	sparseFrom int
+	// leastTable is how many members such a table holds at least.
+	leastTable int
+	// passedOver counts the times that a peer has come to save without another, by fences.
+	passedOver int
 	// revived says that some peer has adopted a baseline.
 	revived bool
 }
@@ -62,6 +66,11 @@ type peer struct {
 	jumped time.Duration
 	// told are those whom its operator has named since it last had a level.
 	told []peerid.ID
+	// lies says that it reaches every side, and votes for whatever each asks.
+	lies bool
+	// backup is an earlier disk.
+	backup Saved
+	fencing
 	reviving
 }
 
@@ -115,20 +124,30 @@ func (w *world) join(through *peer, n int) (joined []*peer) {
 // cut parts the groups from each other and from the rest, in place of any earlier cut.
 func (w *world) cut(groups ...[]*peer) {
 	side := sidesOf(groups)
-	w.cutAt, w.apart = w.now.Elapsed, func(a, b *peer) bool { return side[a] != side[b] }
+	w.cutAt, w.apart = w.now.Elapsed, func(a, b *peer) bool { return side.of(a) != side.of(b) && !a.lies && !b.lies }
 }
 
 // bridge parts two groups that both still reach the rest.
 func (w *world) bridge(one, other []*peer) {
 	side := sidesOf([][]*peer{one, other})
-	w.cutAt, w.apart = w.now.Elapsed, func(a, b *peer) bool { return side[a]*side[b] == 2 }
+	w.cutAt, w.apart = w.now.Elapsed, func(a, b *peer) bool { return side.of(a)*side.of(b) == 2 }
 }
 
-func sidesOf(groups [][]*peer) map[*peer]int {
-	side := map[*peer]int{}
+// sides has the number of each peer's group, or 0.
+type sides []int
+
+func (s sides) of(p *peer) int {
+	if p.n < len(s) {
+		return s[p.n]
+	}
+	return 0
+}
+
+func sidesOf(groups [][]*peer) (side sides) {
 	for i, group := range groups {
 		for _, p := range group {
-			side[p] = i + 1
+			side = append(side, make(sides, max(p.n+1-len(side), 0))...)
+			side[p.n] = i + 1
 		}
 	}
 	return side
@@ -226,9 +245,13 @@ func (w *world) fit(p *peer) {
 			live += btoi(in && p.arc.Contains(q.self.Pos))
 		}
 		size := float64(live) / share
-		if want := 4 / math.Sqrt(size); size <= float64(w.sparseFrom) && (share == 1 || size <= 0.85*float64(w.sparseFrom)) {
+		want, slack := min(max(4/math.Sqrt(size), float64(w.leastTable)/size), 0.99), 16.0
+		if w.leastTable == 0 {
+			slack = 6
+		}
+		if size <= float64(w.sparseFrom) && (share == 1 || size <= 0.85*float64(w.sparseFrom)) {
 			p.arc = ring.Arc{}
-		} else if share < want*7/8 || share > want*5/4 {
+		} else if math.Abs(share-want) > want/slack {
 			p.cover(want)
 		}
 	}
@@ -259,7 +282,9 @@ func (w *world) askUntil(p *peer, enough func(*Census) bool) *Census {
 	c := p.Begin(nil, 0, w.clock(p), w.rng)
 	poll := func(wave []peerid.Peer) {
 		for _, to := range wave {
-			if q := w.byID[to.ID]; w.reaches(p, q) && !q.blank {
+			if q := w.byID[to.ID]; w.reaches(p, q) && q.lies {
+				c.Hear(to, Vote{Seat: Seated, Level: Whole, Seconds: uint8(Term / time.Second), LargeFor: largeHours})
+			} else if w.reaches(p, q) && !q.blank {
 				c.Hear(to, q.Vote(p.self, c.Motions, w.clock(q)))
 			}
 		}
@@ -338,6 +363,7 @@ func (w *world) run(d time.Duration) {
 				p.mended, p.sureAt = p.breaks, w.now.Unix
 			}
 		}
+		w.keepFences()
 		w.checkSides()
 	}
 }
@@ -408,6 +434,9 @@ func (w *world) savesWithout(p, q *peer) bool {
 	if w.sparseFrom == 0 {
 		return p.Confirms(q.self.Pos, q.self.Pos, w.clock(p).Elapsed)
 	}
+	if p.passes[q] && w.level(p) == Whole {
+		return true
+	}
 	// Far from a cut along a sparse ring both sides are rightly Whole, so only the replicas at q's place matter.
 	passed, ahead := ring.Arc{From: q.self.Pos - 1, To: p.self.Pos}, 0
 	for member, in := range p.table {
@@ -431,7 +460,8 @@ func (w *world) hasQuorum(p *peer) bool {
 func (w *world) checkSides() {
 	w.t.Helper()
 	for _, q := range w.peers {
-		if q.asleep || w.level(q) != Whole || (w.now.Elapsed-w.cutAt < patience || w.sparseFrom != 0) && q.breaks != q.mended {
+		if q.asleep || q.lies || w.level(q) != Whole ||
+			(w.now.Elapsed-w.cutAt < patience || w.sparseFrom != 0) && q.breaks != q.mended {
 			continue
 		}
 		if w.sparseFrom != 0 && !w.hasQuorum(q) {

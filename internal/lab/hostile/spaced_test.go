@@ -10,27 +10,24 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/lease"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 )
 
 // No set in force loses five voters, but the first does, and those with no copy still list it.
 func TestOneDeathAndFourMoreSoonAfterStopNoWrites(t *testing.T) {
-	if err := loseOneAndThen(t, 18*time.Second, 1, 2, 5, 6); err != nil {
-		t.Fatal(err)
-	}
+	loseOneAndThen(t, 18*time.Second, 30*time.Second, 1, 2, 5, 6)
 }
 
 // The dead replica's stretch is joined with the next, which has other votes. A voter with no copy becomes a replica.
-func TestKnownBugOneDeathAndThenThoseOfTheStandbysStopWrites(t *testing.T) {
-	knownbug.InOneOf(t, 8, func(t *testing.T) error { return loseOneAndThen(t, 16*time.Second, 1, 5, 6, 7) })
+func TestWritesResumeAfterOneDeathAndThenThoseOfTheStandbys(t *testing.T) {
+	loseOneAndThen(t, 16*time.Second, fencedWithin, 1, 5, 6, 7)
 }
 
 // The last voters evict the four in different orders, so each lists sets that no other has named.
-func TestKnownBugOneDeathAndThenThoseOfFourReplicasStopWrites(t *testing.T) {
-	knownbug.InOneOf(t, 8, func(t *testing.T) error { return loseOneAndThen(t, 18*time.Second, 1, 2, 3, 4) })
+func TestWritesResumeAfterOneDeathAndThenThoseOfFourReplicas(t *testing.T) {
+	loseOneAndThen(t, 18*time.Second, fencedWithin, 1, 2, 3, 4)
 }
 
-func loseOneAndThen(t *testing.T, after time.Duration, ranks ...int) (stuck error) {
+func loseOneAndThen(t *testing.T, after, limit time.Duration, ranks ...int) {
 	inLargeNetwork(t, func(w *world, voters []*device) {
 		w.start()
 		var words []string // so many in the range that new standbys put off their copies
@@ -49,10 +46,8 @@ func loseOneAndThen(t *testing.T, after time.Duration, ranks ...int) (stuck erro
 			voters[rank].host.Unplug()
 		}
 		time.Sleep(10 * time.Second)
-		if _, stuck = w.trySaveWithin(30 * time.Second); stuck == nil {
-			time.Sleep(2 * lease.Term) // that may have been under a lease from before the last eviction
-			_, stuck = w.trySaveWithin(10 * time.Second)
-		}
+		w.saveWithin(limit)
+		time.Sleep(2 * lease.Term) // that may have been under a lease from before the last eviction
+		w.saveWithin(limit / 3)
 	})
-	return stuck
 }

@@ -48,6 +48,8 @@ type Poll struct {
 	Unneeded bool `cbor:"10,keyasint,omitzero"`
 	// Watch are spans outside Arc of which it wants the report alone.
 	Watch []Span `cbor:"11,keyasint,omitzero"`
+	// Missing are the tags of members that the sender's re-formed sets pass over, and that it has yet to see fenced.
+	Missing []uint32 `cbor:"20,keyasint,omitzero"`
 }
 
 // Polled answers a Poll.
@@ -63,6 +65,8 @@ type Polled struct {
 	Memory    *lease.Memory `cbor:"7,keyasint,omitzero"`
 	// Attendance answers a roll call, once the peer is Whole.
 	Attendance *lease.Attendance `cbor:"8,keyasint,omitzero"`
+	// Fenced are those of the Missing that the neighbour knows to be fenced.
+	Fenced []uint32 `cbor:"20,keyasint,omitzero"`
 	// Wait refuses a Knock.
 	Wait bool `cbor:"9,keyasint,omitzero"`
 	// Migrating says that the network may not have finished migrating what earlier releases stored.

@@ -217,8 +217,8 @@ func (r *Replica) RoleAt(p ring.Position) Role {
 		return Role{Age: now - s.AsOf} // once its lease is long over, it answers with what it has, flagged
 	}
 	role := Role{Set: s.Named.Replicas(), name: s.writeName, Age: now - s.AsOf, lately: s.lately(now)}
-	role.Partial = stands.Unsure() || stands.Breaks != t.breaks ||
-		r.visits.witnesses.flags(p) || r.Overlay.Unconfirmed() || level == standing.Split && !r.Overlay.KeepsQuorum(p)
+	role.Partial = level == standing.Split || stands.Breaks != t.breaks ||
+		r.visits.witnesses.flags(p) || r.Overlay.Unconfirmed()
 	if !role.Partial {
 		role.Partial, role.Gap, role.grownTo = s.Partial(), s.gap(), s.Loss.GrownTo(r.Clock.Now())
 	}

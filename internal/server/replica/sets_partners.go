@@ -41,7 +41,9 @@ type partner struct {
 	attendedSince int64
 	digest        uint32
 	silent        int
-	knocking      knocking
+	// fenced are the tags of the missing members that it has called fenced in that poll.
+	fenced   []uint32
+	knocking knocking
 	// invented is when it last listed a set that no view gives.
 	invented time.Time
 }

@@ -69,7 +69,7 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 	r.mu.Lock()
 	in, last := p.interest, p.heard
 	request := wire.Poll{Arc: in.arc, Cursor: p.cursor, Seen: p.digest, Confirm: r.table.Load().toConfirm(p), Disk: disk, Recall: in.rollSince != 0 || r.needsMemories(), RollSince: in.rollSince}
-	request.Knock, request.OnCopy = p.knocking.wanted, r.stamps.forked
+	request.Knock, request.OnCopy, request.Missing = p.knocking.wanted, r.stamps.forked, r.table.Load().missing
 	r.mu.Unlock()
 	request.Unneeded, request.Watch = r.unneeded(), in.watch
 
@@ -139,7 +139,7 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 		return true
 	}
 	p.attendance, p.attendedSince = polled.Attendance, request.RollSince
-	p.askedAbout = spansOf(request.Arc)
+	p.askedAbout, p.fenced = spansOf(request.Arc), among(request.Missing, polled.Fenced)
 	if p.asked, p.memory = asked, polled.Memory; polled.Digest != request.Seen {
 		p.stretches, p.digest = polled.Stretches, polled.Digest
 		for i := range p.stretches {
@@ -206,6 +206,7 @@ func (r *Replica) servePoll(ctx context.Context, from peerid.Peer, poll wire.Pol
 	polled := wire.Polled{Attendance: r.attend(poll, stands), Migrating: r.migration.active.Load(), Clock: t.stepped}
 	asked := spansOf(poll.Arc).plus(poll.Watch[:min(len(poll.Watch), wire.MaxStretches)]...)
 	polled.Stretches = t.report(asked, stands, r.Clock.Elapsed())
+	polled.Fenced = r.fencedAmong(poll.Missing, t, stands)
 	if t.lists(from.ID) {
 		if r.stamps.hear(from.ID, poll.Disk); poll.OnCopy {
 			r.stamps.hearCopy(from.ID, poll.Disk)

@@ -171,6 +171,7 @@ func (l *leasing) reform(s *stretch, heard hearing, now, stuck time.Duration) (t
 		if !s.Reformed() && s.Named.Replicas().Has(l.self) {
 			l.Log.Warn("most voters of a range are lost; its answers are partial until they return", "from", s.Lo, "to", s.Hi)
 		}
+		s.fenced = false
 		s.State = state // it stays stuck, or it would never come to take on a set that only one fellow lists
 		l.wake.Raise()
 	}

@@ -31,7 +31,7 @@ func (r *roll) same(other *roll) bool {
 func (t *table) noteBreak(which func(*stretch) bool, sureAt int64, wall time.Time, onlySplit bool) {
 	for i := range t.stretches {
 		if s := &t.stretches[i]; which(s) {
-			s.State, s.roll = s.Break(sureAt, wall, onlySplit), roll{}
+			s.State, s.roll, s.fenced = s.Break(sureAt, wall, onlySplit), roll{}, false
 			if s.confirmed != nil {
 				s.confirmed = new(s.confirmed.Break(sureAt, wall, onlySplit))
 			}
@@ -41,8 +41,8 @@ func (t *table) noteBreak(which func(*stretch) bool, sureAt int64, wall time.Tim
 
 // mayHaveRivals reports whether peers that this one cannot reach may be saving writes for a stretch now.
 func (l *leasing) mayHaveRivals(s *stretch, stands standing.Report) bool {
-	if stands.Level == standing.Split || stands.Exact || len(stands.Contested) < ring.Quorum || len(s.Named) == 0 {
-		return stands.Unsure()
+	if stands.Level == standing.Split || len(stands.Contested) < ring.Quorum || len(s.Named) == 0 {
+		return stands.Level == standing.Split
 	}
 	self, _ := l.Overlay.Self()
 	passed := ring.Arc{From: s.Lo - 1, To: s.Lo + max(l.Rules.Position(s.lastReplica())-s.Lo, self.Pos-s.Lo)}
@@ -202,7 +202,7 @@ func (r *Replica) attendance(known standing.Roll, stands standing.Report, since 
 
 // maySaveReformed reports whether this peer may acknowledge writes at a position whose set has re-formed.
 func (r *Replica) maySaveReformed(s *stretch, p ring.Position, level standing.Level) bool {
-	if r.Overlay.Confirms(p, r.Rules.Position(s.lastReplica())) {
+	if s.fenced && level == standing.Whole || r.Overlay.Confirms(p, r.Rules.Position(s.lastReplica())) {
 		return true
 	}
 	// A set can do nothing more once most of it is gone for good, whatever the network's size.

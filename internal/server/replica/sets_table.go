@@ -55,6 +55,8 @@ type stretch struct {
 	// barred is when its set last had to leave writes to others who might be going on without it.
 	barred time.Time
 	roll   roll
+	// fenced says that none of the sets that it has passed over can be going on.
+	fenced bool
 }
 
 func (s *stretch) held() bool { return s.rank < window && !s.bare }
@@ -92,6 +94,8 @@ type table struct {
 	stretches []stretch
 	// breaks is the count of the standing's breaks that the stretches take account of.
 	breaks int
+	// Of the members that its re-formed sets pass over, fenced has the tags of those that are, and missing of the others.
+	fenced, missing []uint32
 	// stepped is when it was published.
 	stepped time.Duration
 }
@@ -246,7 +250,7 @@ func (t *table) coalesce() {
 	for _, s := range t.stretches {
 		if n := len(joined) - 1; n >= 0 {
 			if last := &joined[n]; last.Hi+1 == s.Lo && last.rank == s.rank && last.name == s.name &&
-				last.bare == s.bare && last.AsOf == s.AsOf && last.Settled() == s.Settled() &&
+				last.bare == s.bare && last.fenced == s.fenced && last.AsOf == s.AsOf && last.Settled() == s.Settled() &&
 				last.Equal(&s.History) && last.sameProposal(&s) && last.roll.same(&s.roll) {
 				last.State = last.Joined(&s.State)
 				last.Hi, last.Since = s.Hi, max(last.Since, s.Since)

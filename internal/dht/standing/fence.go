@@ -1,0 +1,46 @@
+package standing
+
+import (
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/ring"
+)
+
+// Where tables hold part of the ring, two Whole peers can be neighbours on different sides of a cut: newcomers never
+// count those whom their side has evicted, so each side's standing creeps. But two neighbours that were in one baseline
+// count the same members, and at most one stays Whole when they are parted. That one fences the other by dropping it.
+
+// fenceGaps is how far away, in mean gaps, a member can be fenced. It is a twentieth of a table of 512, by which the
+// two baselines can differ.
+const fenceGaps = 24
+
+// mayFence reports whether this peer and a member that leaves its table now have had nearly the same baseline.
+// A peer that has only just enrolled may have taken the member from a stale table.
+func (s *State) mayFence(m Member, now Time) bool {
+	if s.Borrows() || s.doubled.suspected || now.Unix-s.enrolled < int64(Term/time.Second) {
+		return false
+	}
+	total, _ := s.size()
+	apart := ring.Arc{From: 0, To: min(m.Pos-s.self.Pos, s.self.Pos-m.Pos)}
+	return !s.large() || s.isNear(m.Pos) && apart.Share()*float64(total) <= fenceGaps*s.wholeArc.Share()
+}
+
+// Fenced returns the members that this peer has fenced, if it is Whole. None of them is, until it has had a break.
+func (s *State) Fenced(now time.Duration) (fenced []Member) {
+	if level, _ := s.At(now); level != Whole {
+		return nil
+	}
+	for i := range s.seats {
+		if st := &s.seats[i]; st.fences && !st.listed {
+			fenced = append(fenced, st.Member)
+		}
+	}
+	return fenced
+}
+
+// forgetFences follows any change of enrolment, since the peer's next baseline may be another side's.
+func (b *baseline) forgetFences() {
+	for i := range b.seats {
+		b.seats[i].fences = false
+	}
+}

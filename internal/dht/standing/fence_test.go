@@ -1,0 +1,146 @@
+package standing
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/lab/long"
+)
+
+// fencing plays a replica's part: it takes members for fenced on its voters' word.
+type fencing struct {
+	fenced map[*peer]bool
+	// passes are those without whom it saves writes.
+	passes map[*peer]bool
+	// asOf is its count of breaks then.
+	asOf int
+}
+
+// keepFences has every Whole peer ask the next members of its table whom they know to be fenced.
+func (w *world) keepFences() {
+	if w.sparseFrom == 0 || w.now.Elapsed%(round/2) != 0 {
+		return
+	}
+	said := map[*peer][]*peer{}
+	for _, p := range w.peers {
+		if p.fenced == nil || p.asOf != p.breaks || p.startedAt == w.clock(p) {
+			p.fencing = fencing{map[*peer]bool{}, map[*peer]bool{}, p.breaks}
+		}
+		for _, m := range p.Fenced(w.clock(p).Elapsed) {
+			said[p] = append(said[p], w.byID[m.ID])
+		}
+		for q := range p.fenced {
+			if p.table[q] {
+				delete(p.fenced, q)
+			} else if w.level(p) == Whole && !slices.Contains(said[p], q) {
+				said[p] = append(said[p], q)
+			}
+		}
+	}
+	for at, p := range w.ring {
+		if !p.asleep && !p.lies && w.level(p) == Whole {
+			w.takeFences(at, said)
+		}
+	}
+}
+
+// takeFences is for the first replica of a range. One fenced voter of five lets it pass over the other four.
+func (w *world) takeFences(at int, said map[*peer][]*peer) {
+	p, words, liars := w.ring[at], map[*peer]int{}, 0
+	for i, voters := 0, 0; voters < ring.Voters && i < len(w.ring); i++ {
+		if v := w.ring[(at+i)%len(w.ring)]; p.table[v] {
+			if voters++; v.lies {
+				liars++
+			} else if w.reaches(p, v) {
+				for _, q := range said[v] {
+					words[q]++
+				}
+			}
+		}
+	}
+	var passed []*peer // the nearest first
+	for i, live := 1, 0; live < ring.Replicas && i < len(w.ring); i++ {
+		q := w.ring[(at-i+len(w.ring))%len(w.ring)]
+		if live += btoi(p.table[q]); !p.table[q] {
+			p.fenced[q] = p.fenced[q] || words[q]+min(liars, ring.Quorum-1) >= ring.Quorum
+			passed = append(passed, q)
+		}
+		if !p.fenced[q] {
+			delete(p.fenced, q)
+		}
+	}
+	passes := map[*peer]bool{}
+	for i, q := range passed {
+		fellow := func(x *peer) bool { return p.fenced[x] && w.reaches(q, x) && q.table[x] }
+		if slices.ContainsFunc(passed[max(i-ring.Voters/2, 0):i+1], fellow) &&
+			(p.passes[q] || p.Ousted(ring.Arc{From: q.self.Pos - 1, To: p.self.Pos})) {
+			passes[q] = true
+			w.passedOver += btoi(!p.passes[q])
+		}
+	}
+	p.passes = passes
+}
+
+// sparseWorld returns a network whose tables hold half of the ring.
+func sparseWorld(t *testing.T, table int, seed uint64) *world {
+	w := newWorld(t, 2*table, seed)
+	w.sparseFrom, w.leastTable = table, table
+	w.run(time.Minute)
+	return w
+}
+
+func TestAThirdOfALargeNetworkIsFencedByItsNeighbours(t *testing.T) {
+	long.Test(t)
+	w := sparseWorld(t, 120, 1)
+	var lost []*peer
+	for i, p := range w.ring {
+		if i%15 < 5 {
+			lost = append(lost, p)
+		}
+	}
+	w.cut(lost)
+	w.run(90 * time.Second)
+	for i := 5; i < len(w.ring); i += 15 {
+		if !w.savesWithout(w.ring[i], w.ring[i-1]) {
+			t.Errorf("%v does not save", w.ring[i])
+		}
+	}
+}
+
+// Newcomers count none of those whom their side has evicted, so they are Whole ever nearer to a cut along the ring.
+// This begins where that ends, with all of one side new.
+func TestNewcomersThatHaveSpreadToACutAlongTheRingFenceNobody(t *testing.T) {
+	long.Test(t)
+	w := sparseWorld(t, 60, 1)
+	near, far := w.ring[:60], w.ring[60:]
+	w.cut(far)
+	w.run(time.Minute)
+	for _, p := range near {
+		p.State = New(p.self, w.now)
+		w.evict(p, far...)
+		w.admit(p, near...)
+		for i := range p.seats {
+			p.seats[i].counts = true
+		}
+		p.enrol(w.now.Unix)
+		p.wholeArc, p.breaks = p.arc, p.mended+1
+	}
+	w.run(2 * time.Minute)
+	w.expect(Whole, near[0], far[30])
+}
+
+// The cut takes runs of five from each side in turn, so that many ranges have rival sets.
+func TestLiarsOnBothSidesOfAnEvenCutLeaveNoRivalUnnoticed(t *testing.T) {
+	long.Test(t)
+	w := sparseWorld(t, 110, 1)
+	var side []*peer
+	for i, p := range w.ring {
+		if p.lies = i%11 == 10; i%11 < 5 {
+			side = append(side, p)
+		}
+	}
+	w.cut(side)
+	w.run(90 * time.Second)
+}

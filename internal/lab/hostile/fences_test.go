@@ -1,0 +1,79 @@
+package hostile
+
+import (
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
+)
+
+// fencedWithin is the time that it takes to evict and drop a member, and for a writer to try again.
+const fencedWithin = 90 * time.Second
+
+func TestARangeOfALargeNetworkSavesAgainAfterLosingMostVoters(t *testing.T) {
+	inLargeNetwork(t, func(w *world, voters []*device) {
+		w.start()
+		w.publish(1)
+		for _, d := range voters[:ring.Voters/2+1] {
+			d.host.Unplug()
+		}
+		w.saveWithin(fencedWithin)
+	})
+}
+
+// The five keep their voters' majority, and so would go on if they had a standing.
+func TestFencedVotersHideNoPostThatIsSavedWithoutThem(t *testing.T) {
+	inShrunkenNetwork(t, 24, func(w *world, near []*device) {
+		w.start()
+		earlier := w.publish(1)[0]
+		time.Sleep(2 * due)
+		five := near[:5]
+		heal := w.net.Cut(addresses(five...), append(addresses(near[5:]...), addresses(w.writer, w.reader)...))
+		later := w.saveWithin(fencedWithin)
+		time.Sleep(due)
+		w.expectFoundOrFlagged(five[0], later, due)
+		w.expectFlagged(later, earlier)
+
+		heal()
+		w.expectFoundOrFlagged(five[0], later, 3*due)
+		w.expect([]string{later, earlier})
+	})
+}
+
+// Those who fenced the five nap in turn, and are no witnesses when they return.
+func TestAFenceOutlastsItsWitnesses(t *testing.T) {
+	inShrunkenNetwork(t, 24, func(w *world, near []*device) {
+		w.start()
+		w.publish(1)
+		time.Sleep(2 * due)
+		for _, d := range near[:5] {
+			d.host.Unplug()
+		}
+		w.saveWithin(fencedWithin)
+		for first := 5; first < 15; first += 2 {
+			setState(near[first:first+2], simnet.Asleep)
+			time.Sleep(time.Minute)
+			setState(near[first:first+2], simnet.Awake)
+			time.Sleep(2 * due)
+		}
+		w.saveWithin(due)
+	})
+}
+
+// Their successors cannot tell the range from one that lies beyond a cut along the ring.
+func TestKnownBugARangeThatLosesAllItsHoldersSavesNothingInALargeNetwork(t *testing.T) {
+	inShrunkenNetwork(t, 28, func(w *world, near []*device) {
+		w.start()
+		w.publish(1)
+		time.Sleep(2 * due)
+		for _, d := range near[:7] {
+			d.host.Unplug()
+		}
+		knownbug.Always(w.T, func() error {
+			_, err := w.trySaveWithin(fencedWithin)
+			return err
+		})
+	})
+}
