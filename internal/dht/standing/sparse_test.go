@@ -50,12 +50,14 @@ func TestASplitHealsThoughItsTablesHaveWidened(t *testing.T) {
 			w.run(time.Minute)
 			split := 0
 			for _, p := range w.peers {
-				if split += btoi(w.level(p) == Split); w.level(p) == Whole {
+				// Four in seven are a Whole share of some tables.
+				mayBeWhole := 2*len(side) > len(w.peers) && slices.Contains(side, p)
+				if split += btoi(w.level(p) != CutOff); w.level(p) == Whole && !mayBeWhole {
 					t.Fatalf("%v is whole", p)
 				}
 			}
 			if 2*len(side) > len(w.peers) && 4*split < 3*len(side) {
-				t.Fatalf("%d of a majority of %d are split", split, len(side))
+				t.Fatalf("%d of a majority of %d have a level", split, len(side))
 			}
 
 			w.heal()

@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/disk/metakey"
 	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // inShrunkenNetwork runs a test among what is left of a large network, and so under its rules, at a small one's cost.
@@ -68,9 +69,14 @@ func TestASetThatLosesFourVotersWhileOneRestartsSavesUnderTheFlag(t *testing.T) 
 	}
 }
 
-// Its original may be running at the old address, and be the fifth vote of the four.
+// Its original may be running at the old address, and be the fifth vote of the four. No fence makes up for it here.
 func TestAVoterThatStartsAtANewAddressIsNoFifthVote(t *testing.T) {
 	inShrunkenNetwork(t, 24, func(w *world, voters []*device) {
+		w.corrupt(voters, []trick{on(wire.PollMethod, func(c pollCall) (wire.Polled, error) {
+			polled, err := c.honest()
+			polled.Fenced = nil
+			return polled, err
+		})})
 		w.start()
 		w.publish(1)
 		time.Sleep(due)
