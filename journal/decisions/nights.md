@@ -37,6 +37,9 @@ These chances of a bad day are computed:
 The second column of chances is the rule that four of five restarted replicas must be heard, or two of three, since one disk may be a snapshot. No design gets under 5% while that rule stands.
 Dropping it would trade flags for wrong answers. A community can avoid all of this by keeping three peers on.
 
+Dated gaps changed none of this: 300 of 960 answers were flagged again. On all three bad days the peers were cut off, so no range's flag was the cause. Of the last three to sleep, two stayed away on one of those days, and on the others one stayed away and one had moved.
+Those two, or the one and the other's original, could have gone on with a newcomer. So every range can really lack a post then, and of any date.
+
 ## Two that never return
 
 After a power cut, two dead replicas and one restarted peer made three that might lack a post, and flagged their ranges for a day. Waiting gains nothing once the two are retired, so a mere restart then no longer counts.

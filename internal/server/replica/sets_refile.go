@@ -46,15 +46,16 @@ func (r *Replica) refile(entries []shard.Entry) error {
 }
 
 // refileLostChildren does so for those of some children that no hand-over leads to, and takes them off the list.
-// It returns the places of any that the store has no room to copy.
-func (r *Replica) refileLostChildren(children map[shard.Shard]posting.ID) (unfiled spans) {
+// It returns their places, since what is neither refiled nor taken must be restored from there.
+func (r *Replica) refileLostChildren(children map[shard.Shard]posting.ID) (lost spans) {
 	for child, sample := range children {
 		home := shard.Shard{Home: child.Home}
 		if r.leadsTo(r.ctx, home, child, sample) || r.ctx.Err() != nil {
 			continue
 		}
 		delete(children, child)
-		entries, err := store.Read(r.Store, func(tx store.Reader) (entries []shard.Entry) {
+		lost = lost.plus(span{Lo: child.Position(), Hi: child.Position()})
+		entries := store.Peek(r.Store, func(tx store.Reader) (entries []shard.Entry) {
 			descendShard(tx, child, posting.ID{}, shard.Top(), func(_ posting.ID, v shard.Value) bool {
 				if record, err := posting.Parse(bytes.Clone(v.Record())); err == nil {
 					entries = append(entries, shard.Entry{Shard: home, Record: record})
@@ -63,11 +64,11 @@ func (r *Replica) refileLostChildren(children map[shard.Shard]posting.ID) (unfil
 			})
 			return entries
 		})
-		if err != nil || r.refile(entries) != nil {
-			unfiled = unfiled.plus(span{Lo: child.Position(), Hi: child.Position()})
+		if err := r.refile(entries); err != nil {
+			r.Log.Warn("cannot copy a lost shard's records to their term", "error", err)
 		}
 	}
-	return unfiled
+	return lost
 }
 
 // restore writes what this peer has in some spans anew, on loans, to the terms that lack it.

@@ -101,7 +101,7 @@ func (r *Replica) bringAll(wentOnAlone bool) (done bool) {
 	defer cancel()
 	began, t, todo := r.Clock.Running(), r.newTour(true), spansOf(ring.Arc{})
 	children, restored := r.children(), make(chan spans, 1)
-	var unfiled, underWay spans
+	var lost, underWay spans
 	for merged := false; r.ctx.Err() == nil && len(r.visits.returned) == 0; {
 		since := r.Clock.Running() - began
 		if !merged {
@@ -110,14 +110,14 @@ func (r *Replica) bringAll(wentOnAlone bool) (done bool) {
 				children = r.children()
 			}
 			if merged || wentOnAlone {
-				unfiled = unfiled.plus(r.refileLostChildren(children)...)
+				lost = lost.plus(r.refileLostChildren(children)...)
 			}
 		}
 		shown := t.pass(todo)
 		if len(shown.pending) == 0 && (merged || wentOnAlone) {
 			t = r.newTour(true) // others may yet bear out what was refused
 		}
-		left := todo.minus(shown.held...).plus(unfiled...)
+		left := todo.minus(shown.held...).plus(lost...)
 		if r.visits.unplaced.Store(new(left.minus(shown.shared...))); merged {
 			if todo = left; len(todo) == 0 {
 				return len(r.visits.returned) == 0
@@ -133,7 +133,7 @@ func (r *Replica) bringAll(wentOnAlone bool) (done bool) {
 		select {
 		case <-r.ctx.Done():
 		case written := <-restored:
-			todo, unfiled, underWay = todo.minus(written...), unfiled.minus(written...), nil
+			todo, lost, underWay = todo.minus(written...), lost.minus(written...), nil
 		case <-r.visits.returned:
 			r.visits.returned.Raise()
 		case <-time.After(min(max(since/16, firstPause), sweepEvery)):

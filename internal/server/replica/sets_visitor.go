@@ -56,7 +56,9 @@ func (v *visitor) run(ctx context.Context, result *visit) {
 	if err != nil {
 		v.Log.Debug("comparing with a visitor failed", "peer", v.peer, "error", err)
 	}
-	witnesses.compared(v.peer.ID, v.span, v.believed, err != nil)
+	if v.asked.Returning {
+		witnesses.compared(v.peer.ID, v.span, v.believed, err != nil)
+	}
 	if v.visits.close(result, v.lacking, err); v.unflag != nil {
 		async.Sleep(v.ctx, lease.Term) // by then the fellows have it too
 		v.unflag()

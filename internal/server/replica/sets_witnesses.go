@@ -58,6 +58,8 @@ func (ws *witnesses) change(do func()) {
 	ws.flagged.Store(&flagged)
 }
 
+func (ws *witnesses) forgetSilent() { ws.change(func() {}) }
+
 // show notes that a member has records in some spans which this replica lacks.
 func (ws *witnesses) show(member peerid.ID, voices []ring.Position, gaps ...span) {
 	ws.change(func() {
@@ -98,7 +100,6 @@ func (ws *witnesses) compared(member peerid.ID, s span, copied spans, failed boo
 			w.uncopied = w.uncopied.minus(s)
 		case len(copied) > 0:
 			w.uncopied, w.heard = w.uncopied.plus(w.gaps.within(spans{s})...), time.Now()
-			time.AfterFunc(gapsKept, func() { ws.change(func() {}) })
 		}
 		ws.by[member] = w
 	})

@@ -65,6 +65,7 @@ func (r *Replica) surveyStore() {
 
 func (s *sweeper) sweep() error {
 	s.refused = nil
+	s.visits.witnesses.forgetSilent()
 	s.handovers.noteMoved(nil)
 	now := s.table.Load().spans()
 	const remembered = int(spareFor/sweepEvery) + 1
