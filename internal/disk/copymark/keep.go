@@ -20,7 +20,7 @@ type kept struct {
 
 // Keep returns a store whose folder gets a new mark after changes: regularly, and as it is closed.
 func Keep(dir string, st store.Store) store.Store {
-	k, marked := &kept{Store: st}, st.Commits()
+	k, marked := &kept{Store: st}, st.Changes()
 	ctx := k.renewals.Open()
 	k.renewals.Go(func() { k.renew(ctx, dir, marked) })
 	return k
@@ -30,8 +30,8 @@ func (k *kept) renew(ctx context.Context, dir string, marked uint64) {
 	for open := true; open; {
 		open = async.Sleep(ctx, RenewEvery)
 		// If this fails the last mark stays, and the next round tries again.
-		if commits := k.Commits(); commits != marked && !k.Stalled() && k.Check() == nil && Put(dir, k.Store) == nil {
-			marked = commits + 1 // its own
+		if changes := k.Changes(); changes != marked && !k.Stalled() && k.Check() == nil && Put(dir, k.Store) == nil {
+			marked = changes + 1 // its own
 		}
 	}
 }

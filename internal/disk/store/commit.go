@@ -51,6 +51,7 @@ type committer struct {
 	heldSince atomic.Pointer[time.Time]
 	// commitTime is how long the last commit took, and lightTime the last that changed few values.
 	commitTime, lightTime atomic.Int64
+	changes               atomic.Uint64
 	open                  *batch
 	closed                bool
 }
@@ -63,6 +64,7 @@ type batch struct {
 	syncedBytes int64
 	updates     int
 	changed     int   // How many values.
+	matters     bool  // An update that is not routine has changed one.
 	err         error // Fails every update. Final once done is closed.
 	done        chan struct{}
 }
@@ -139,6 +141,7 @@ func (c *committer) takeTurn(b *batch, f func(Writer) error) error {
 			b.err = c.Guard(w.undo)
 		}
 		b.changed += len(w.replaced)
+		b.matters = b.matters || len(w.replaced) > 0 && !w.isRoutine
 		if b.err != nil || b.updates >= maxBatchUpdates || c.waiting.Load() == 0 {
 			c.finish()
 		}
@@ -180,8 +183,13 @@ func (c *committer) commit(b *batch) error {
 	if c.commitTime.Store(took); b.changed <= lightValues {
 		c.lightTime.Store(took)
 	}
+	if err == nil && b.matters {
+		c.changes.Add(1)
+	}
 	return err
 }
+
+func (c *committer) Changes() uint64 { return c.changes.Load() }
 
 func (c *committer) CommitTime() time.Duration { return time.Duration(c.commitTime.Load()) }
 
@@ -225,12 +233,15 @@ type writer struct {
 	replaced    []entry
 	iterations  int
 	isUpkeep    bool
+	isRoutine   bool
 	usesReserve bool
 }
 
 func (w *writer) UseReserve() { w.usesReserve = true }
 
 func (w *writer) MarkUpkeep() { w.isUpkeep = true }
+
+func (w *writer) MarkRoutine() { w.isRoutine = true }
 
 func (w *writer) IfRoom(f func(Writer) error) error {
 	part, before := &writer{Reader: w.Reader, batch: w.batch, iterations: w.iterations}, w.batch.totals.Bytes

@@ -69,6 +69,8 @@ type Writer interface {
 	UseReserve()
 	// MarkUpkeep lets the update use half of the room that new postings must leave.
 	MarkUpkeep()
+	// MarkRoutine says that a copy of the store which lacks this update lacks no data. Changes leaves it out.
+	MarkRoutine()
 	// IfRoom runs a part that the update can do without, and undoes it unless there is room to spare.
 	IfRoom(part func(Writer) error) error
 }
@@ -87,6 +89,8 @@ type Store interface {
 	Bytes() int64
 	// Commits counts the commits that View can see. It rises past what an update reads here as that update's writes appear.
 	Commits() uint64
+	// Changes counts the commits since the store was opened, but for those with only routine updates.
+	Changes() uint64
 	// Check returns the reason if the store has failed for good, or if what it takes now would not be there after a restart.
 	Check() error
 	// Full reports whether the last update that was refused for want of room would still find none.

@@ -261,6 +261,9 @@ func (s *stamps) startsSince(since int64) (starts uint8, disk lease.Lineage) {
 func (s *stamps) stampAlone(st store.Store, gap time.Duration) error {
 	var count uint32
 	err := st.Update(func(w store.Writer) (err error) {
+		if gap > 0 { // the stamp only says that time has passed
+			w.MarkRoutine()
+		}
 		count, err = s.add(w, gap)
 		return err
 	})
