@@ -14,6 +14,7 @@ import (
 type entrance struct {
 	mu        sync.Mutex
 	turnstile turnstile.Turnstile
+	shedder   turnstile.Shedder
 }
 
 // unlessBusy makes a read, or gives it no time, so that it says at once what is missing.
@@ -22,10 +23,10 @@ func unlessBusy[T any](ctx context.Context, n *Node, read func(context.Context) 
 	if n.reader.Closed() {
 		return api.Answer[T]{}, api.ErrStopped
 	}
-	began, admitted := n.entrance.enter()
+	began, admitted := n.entrance.enter(n.client.Endpoint.Excess())
 	if admitted {
-		defer n.entrance.leave(began)
 		answer, err := read(ctx)
+		n.entrance.leave(began, answer.Partial)
 		return answer, account.Explained(err)
 	}
 	over, cancel := context.WithDeadline(ctx, began)
@@ -37,15 +38,17 @@ func unlessBusy[T any](ctx context.Context, n *Node, read func(context.Context) 
 	return answer, account.Explained(err)
 }
 
-func (e *entrance) enter() (began time.Time, admitted bool) {
+func (e *entrance) enter(excess float64) (began time.Time, admitted bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	began = time.Now()
-	return began, e.turnstile.Enter(began)
+	return began, e.shedder.Admit(began, excess) && e.turnstile.Enter(began)
 }
 
-func (e *entrance) leave(began time.Time) {
+func (e *entrance) leave(began time.Time, flagged bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.turnstile.Leave(began, time.Now())
+	if e.turnstile.Leave(began, time.Now()); flagged {
+		e.shedder.Flagged(began, time.Now())
+	}
 }

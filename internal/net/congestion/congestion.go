@@ -11,12 +11,11 @@ const (
 	// markedTarget is the share of marked answers that counts as level 1.
 	markedTarget = 0.2
 	// All answers are marked before any is refused, so marks do not show a deep overload as a long queue does.
-	// Both levels are bounded, or a moment's flood would stop writers for long after it has drained.
-	mostByMarks, mostByDelay = 2.5, 3
+	mostByMarks = 2.5
 	// Readers act on the share itself, so theirs is steadied over many answers. The pace does its own averaging.
 	steadyAnswers, latestAnswers = 128, 32
 	// While no answers come, what the last ones showed is kept for a moment and then fades.
-	signsKept, signsFade = time.Second, 10 * time.Second
+	marksKept, marksFade = time.Second, 10 * time.Second
 )
 
 // Control is one peer's view of the network's load. The zero value has seen none.
@@ -49,12 +48,13 @@ func (c *Control) ForgetRoundTrips(now time.Duration) {
 // Marked returns the share of recent answers that were marked.
 func (c *Control) Marked(now time.Duration) float64 { return c.steady.at(now) }
 
-// Queueing reports whether round trips have grown by more than writes may add to them.
-func (c *Control) Queueing(now time.Duration) bool { return c.delay.level(now) > 1 }
+// Excess is the queueing delay, in levels, beyond that at which writers go at their least pace. Only fewer searches
+// can end it. Marks do not count: a peer that is short of upload refuses what it cannot serve, and keeps no queue.
+func (c *Control) Excess() float64 { return max(c.delay.level()-slowestLevel, 0) }
 
 // level is the one measure of congestion. It is 0 in an idle network, and writers keep it near 1 in a busy one.
 func (c *Control) level(now time.Duration) float64 {
-	return max(min(c.latest.at(now)/markedTarget, mostByMarks), min(c.delay.level(now), mostByDelay))
+	return max(min(c.latest.at(now)/markedTarget, mostByMarks), c.delay.level())
 }
 
 // Wait returns how long it is, at the present pace, until so many rounds of some work may begin.
@@ -83,10 +83,9 @@ func (m *marks) note(now time.Duration, marked bool, answers float64) {
 	}
 }
 
-func (m *marks) at(now time.Duration) float64 { return m.share * freshness(now-m.answeredAt) }
-
-// freshness is the weight of a sign of congestion that has some age.
-func freshness(age time.Duration) float64 { return decay(age-signsKept, signsFade) }
+func (m *marks) at(now time.Duration) float64 {
+	return m.share * decay(now-m.answeredAt-marksKept, marksFade)
+}
 
 // decay is the part of a figure with a mean life that is left after some time.
 func decay(after, life time.Duration) float64 {

@@ -55,7 +55,7 @@ func TestThePaceFallsWithMarksAndWithGrownRoundTrips(t *testing.T) {
 		"redundant work gets a tenth":   {Redundant, 0.2, 100 * ms, 1.3, 1.9},
 	} {
 		var w writer
-		w.rate(c.work, time.Second, 0, 100*ms)
+		w.rate(c.work, 30*time.Second, 0, 100*ms)
 		w.rate(c.work, 50*time.Second, c.marked, c.median)
 		if got := w.rate(c.work, 20*time.Second, c.marked, c.median); got < c.least || got > c.most {
 			t.Errorf("%s: %.1f rounds a second", name, got)
@@ -88,17 +88,36 @@ func TestThePaceRisesByDegreesAfterAnOverload(t *testing.T) {
 }
 
 func TestASlowerLinkBecomesTheBase(t *testing.T) {
+	const geostationary = 650 * ms
 	var w writer
-	w.rate(Needed, time.Second, 0, 50*ms)
-	if w.rate(Needed, baseSpan, 0, time.Second); !w.Queueing(w.now) {
+	w.rate(Needed, 20*time.Second, 0, 50*ms)
+	if w.rate(Needed, baseSpan, 0, geostationary); w.Excess() == 0 {
 		t.Error("a queue has become the base within one span")
 	}
-	if w.rate(Needed, baseSpan+time.Second, 0, time.Second); w.Queueing(w.now) {
+	if w.rate(Needed, baseSpan+time.Second, 0, geostationary); w.level(w.now) > 1 {
 		t.Error("the old base has outlasted two spans")
 	}
-	w.now += linkForgotten
-	if w.hear(0, 3*time.Second); w.Queueing(w.now) {
-		t.Error("the old base has outlasted a silence")
+}
+
+func TestALongQueueNeverPassesForTheBase(t *testing.T) {
+	var started, old writer
+	if started.rate(Needed, 10*time.Second, 0, 600*ms); started.Excess() == 0 {
+		t.Error("a peer that has started during an overload sees none")
+	}
+	if old.rate(Needed, 5*baseSpan, 0, 1500*ms); old.Excess() == 0 {
+		t.Error("an overload has ended by lasting")
+	}
+	if old.Wait(old.now+time.Minute, Needed, 1); old.Excess() == 0 {
+		t.Error("an overload has ended because no answer came in time")
+	}
+}
+
+func TestADeepQueueStopsWritersAtOnce(t *testing.T) {
+	var w writer
+	w.rate(Needed, 20*time.Second, 0, 100*ms)
+	w.rate(Needed, 100*ms, 0, time.Second)
+	if rate := w.rate(Needed, 5*time.Second, 0, time.Second); rate > 0.5 {
+		t.Errorf("%.1f rounds a second", rate)
 	}
 }
 

@@ -24,6 +24,8 @@ const (
 	mostRate, leastRate, halvingsPerLevel, burst = 1024, 0.3, 6, 32
 	// The pace follows the level's mean over memory. One that followed the level itself would swing between its ends.
 	memory = 16 * time.Second
+	// The mean takes in at most mostLevel, or a moment's flood would stop writers for long after it has drained.
+	mostLevel = 3
 )
 
 // slowestLevel is that at which the pace is leastRate.
@@ -40,7 +42,8 @@ type pace struct {
 // advance takes the level that has held since the last call.
 func (p *pace) advance(now time.Duration, level float64) {
 	passed := now - p.at
-	p.at, p.mean = now, min(level+(p.mean-level)*decay(passed, memory), slowestLevel)
+	bounded := min(level, mostLevel)
+	p.at, p.mean = now, min(bounded+(p.mean-bounded)*decay(passed, memory), slowestLevel)
 	// Half of a rise counts at once, since the queue goes on growing until the mean has followed.
 	effective := max(p.mean, (p.mean+level)/2)
 	p.rate = max(mostRate*math.Exp2(-halvingsPerLevel*effective), leastRate)

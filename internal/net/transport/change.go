@@ -91,10 +91,10 @@ func (e *Endpoint) receiveLate(p packet) {
 // measure learns from a round trip. The caller holds e.mu.
 func (e *Endpoint) measure(peer *session, began, now time.Duration) {
 	peer.rtt.add(now - began)
+	defer e.noteDelay(now)
 	rtt, changed := e.watch.note(peer.id, began, now, e.typical.median)
 	if !changed {
 		e.typical.add(now - began)
-		e.noteDelay(now)
 		return
 	}
 	e.typical.restart(rtt)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/net/congestion"
+	"github.com/murmur-search/murmur/internal/net/upload"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	polledWithin = time.Minute
 	// shortFor is how long a peer that marked its answer is taken to be overloaded.
 	shortFor = 20 * time.Second
+	// backlogPerLevel is the wait for our own upload that counts as one level of congestion.
+	backlogPerLevel = 150 * time.Millisecond
 )
 
 // Short reports whether a peer has lately said that it is overloaded. Work that others can do should go to them.
@@ -39,17 +42,17 @@ func (e *Endpoint) Strained() bool { return e.Strain() > strainedAbove }
 // A client's link changes often. On a thin link our own packets make the queue, which the scheduler's window
 // bounds already. The caller holds e.mu.
 func (e *Endpoint) noteDelay(now time.Duration) {
-	switch isMember := e.polledAt != 0 && now-e.polledAt < polledWithin; {
-	case !isMember || e.outflow.LinkIsThin():
-		e.congestion.ForgetRoundTrips(now)
-	case e.typical.samples == settledSamples:
+	isMember := e.polledAt != 0 && now-e.polledAt < polledWithin
+	if isMember && !e.outflow.LinkIsThin() {
 		e.congestion.RoundTrip(now, e.typical.median)
+	} else {
+		e.congestion.ForgetRoundTrips(now)
 	}
 }
 
-// marksAnswers reports whether this peer is short of upload or disk. The caller holds e.mu.
+// marksAnswers reports whether this peer is short of upload or disk, or its packets queue. The caller holds e.mu.
 func (e *Endpoint) marksAnswers(now time.Duration) bool {
-	return e.outflow.Strained(now) || e.diskBacklog != nil && e.diskBacklog()
+	return e.outflow.Strained(now) || e.congestion.Excess() > 0 || e.diskBacklog != nil && e.diskBacklog()
 }
 
 // ShortItself reports whether this peer marks its answers.
@@ -59,12 +62,12 @@ func (e *Endpoint) ShortItself() bool {
 	return e.marksAnswers(e.now())
 }
 
-// Overloaded is ShortItself, and also reports that packets queue, here or at most other peers.
-func (e *Endpoint) Overloaded() bool {
+// Excess returns how long searches queue, in levels of congestion: on their way, beyond what writers can end by
+// slowing down, or for this peer's own upload.
+func (e *Endpoint) Excess() float64 {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	now := e.now()
-	return e.marksAnswers(now) || e.congestion.Queueing(now)
+	return max(e.congestion.Excess(), float64(e.outflow.Backlog(e.now(), upload.Asking))/float64(backlogPerLevel))
 }
 
 // PaceWait returns how long congestion holds back so many rounds of this peer's writes.

@@ -195,8 +195,13 @@ func (e *Endpoint) ShareOr(share, other upload.Share) upload.Share {
 	return e.outflow.ShareOr(e.now(), share, other)
 }
 
-// PressedFor is Pressed for the share that our calls of a class come out of.
-func (e *Endpoint) PressedFor(class Class) bool { return e.Pressed(callShare(class, false)) }
+// PressedFor reports whether our calls of a class wait in a queue, here or on their way. Silence then says little
+// about a peer, and asking more of them would prolong it.
+func (e *Endpoint) PressedFor(class Class) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.outflow.Short(e.now(), callShare(class, false)) || e.congestion.Excess() > 0
+}
 
 // SearchDebt returns how long it will take to repay what our searches have sent ahead of the budget.
 func (e *Endpoint) SearchDebt() time.Duration {

@@ -230,6 +230,12 @@ func (s *Scheduler[T]) Debt(now time.Duration) time.Duration {
 	return s.credit.timeToRepay()
 }
 
+// Backlog returns how long a new call would wait for those before it.
+func (s *Scheduler[T]) Backlog(now time.Duration, share Share) time.Duration {
+	s.advance(now)
+	return time.Duration(s.claimed[share] / s.credit.rate(share) * float64(time.Second))
+}
+
 // Short reports whether a share is using more than it gets, so that work will soon be turned away.
 func (s *Scheduler[T]) Short(now time.Duration, share Share) bool {
 	return !s.Affords(now, share, int(s.shortBelow(share))) || !s.unlimited && s.ceiling.wait(now, share) > 0

@@ -123,7 +123,7 @@ func (c *Court) serveAppeal(ctx context.Context, _ peerid.Peer, s wire.Summons) 
 		return wire.Return{}, errNoCase
 	}
 	// A delivery is paid for like a heartbeat, ahead of the writes that this peer should be taking. Other neighbours can make it.
-	if c.Endpoint.Overloaded() {
+	if c.Endpoint.ShortItself() {
 		return wire.Return{}, transport.ErrBusy
 	}
 	// One that could not itself store a record in time would take the same trouble in others for an excuse.

@@ -171,3 +171,30 @@ func TestANetworkKeepsItsPaceAtThreeTimesItsPostsAndRecovers(t *testing.T) {
 		})
 	}
 }
+
+// Each peer has too few searches under way for its turnstile.
+func TestANetworkKeepsItsPaceAtThreeTimesItsSearchesAndRecovers(t *testing.T) {
+	for name, c := range map[string]struct {
+		shortage
+		// capacity is the most searches a second that these peers answer, with hardly any flagged.
+		capacity float64
+	}{
+		"upload":    {shortage{upload: 100_000}, 70},
+		"processor": {shortage{upload: -1, perPacket: 6 * time.Millisecond}, 120},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.run(t, func(t *testing.T, traffic *traffic) {
+				traffic.offer(3, 0, 10*time.Second)
+				traffic.offer(0, 3*c.capacity, 15*time.Second)
+				steady := traffic.offer(0, 3*c.capacity, 30*time.Second)
+				traffic.offer(0, c.capacity/4, 10*time.Second)
+				after := traffic.offer(0, c.capacity/2, 5*time.Second)
+				traffic.requests.Wait()
+				whole := 3*c.capacity - float64(steady.flagged.Load())/30
+				if whole < 0.8*c.capacity || after.flagged.Load() > 0 {
+					t.Errorf("%.0f answers a second were whole, and %d were flagged afterwards", whole, after.flagged.Load())
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,32 @@
+package turnstile
+
+import (
+	"testing"
+	"time"
+)
+
+func TestSearchesAreShedOnlyWhileTheyQueueAndOneHasRunOutOfTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		// flaggedAfter is how long an earlier, partial answer took.
+		flaggedAfter, gap time.Duration
+		excess            float64
+		least, most       int
+	}{
+		"a cut":                      {2 * InTime, 10 * time.Millisecond, 0, 100, 100},
+		"a slow link":                {0, 10 * time.Millisecond, mostExcess, 100, 100},
+		"a usual member in overload": {2 * InTime, 13 * time.Second, 1000, 100, 100},
+		"a busy peer in overload":    {2 * InTime, 100 * time.Millisecond, mostExcess, shedderBurst, 12},
+	} {
+		var s Shedder
+		now, admitted := time.Unix(0, 0), 0
+		for range 100 {
+			s.Flagged(now.Add(-c.flaggedAfter), now)
+			if now = now.Add(c.gap); s.Admit(now, c.excess) {
+				admitted++
+			}
+		}
+		if admitted < c.least || admitted > c.most {
+			t.Errorf("%s: %d of 100 were admitted", name, admitted)
+		}
+	}
+}
