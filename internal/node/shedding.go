@@ -23,7 +23,7 @@ func unlessBusy[T any](ctx context.Context, n *Node, read func(context.Context) 
 	if n.reader.Closed() {
 		return api.Answer[T]{}, api.ErrStopped
 	}
-	began, admitted := n.entrance.enter(n.client.Endpoint.Excess())
+	began, admitted := n.entrance.enter(n.client.Endpoint.SearchQueues())
 	if admitted {
 		answer, err := read(ctx)
 		n.entrance.leave(began, answer.Partial)
@@ -38,11 +38,11 @@ func unlessBusy[T any](ctx context.Context, n *Node, read func(context.Context) 
 	return answer, account.Explained(err)
 }
 
-func (e *entrance) enter(excess float64) (began time.Time, admitted bool) {
+func (e *entrance) enter(backlog time.Duration, excess float64) (began time.Time, admitted bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	began = time.Now()
-	return began, e.shedder.Admit(began, excess) && e.turnstile.Enter(began)
+	return began, e.shedder.Admit(began, backlog, excess) && e.turnstile.Enter(began)
 }
 
 func (e *entrance) leave(began time.Time, flagged bool) {

@@ -14,8 +14,10 @@ const (
 	// mostExcess leaves a search in 3 s, which is above a usual member's rate. mostMean leaves one a second
 	// as soon as a flood has drained.
 	mostExcess, mostMean = 24, 5
-	// alarmFor is how long a search that has run out of time keeps the rate in force.
+	// alarmFor is how long a search that has run out of time keeps the bounds in force.
 	alarmFor = time.Minute
+	// mostBacklog lets a search wait three times for this peer's upload, and still end in time.
+	mostBacklog = InTime / 3
 )
 
 // Shedder bounds a peer's searches when many peers overload the network together, each with too few for its
@@ -27,13 +29,19 @@ type Shedder struct {
 	at, alarmUntil time.Time
 }
 
-// Admit reports whether a search may begin. excess is the congestion that writers cannot end, in levels.
-func (s *Shedder) Admit(now time.Time, excess float64) bool {
+// Admit reports whether a search may begin. backlog is how long it would wait for this peer's upload, and excess
+// the network's congestion that writers cannot end, in levels.
+func (s *Shedder) Admit(now time.Time, backlog time.Duration, excess float64) bool {
 	passed := now.Sub(s.at).Seconds()
 	excess = min(excess, mostExcess)
 	s.at, s.mean = now, min(excess+(s.mean-excess)*math.Exp(-passed/excessMemory.Seconds()), mostMean)
 	effective := s.mean + riseAtOnce*max(excess-s.mean, 0)
-	if effective == 0 || now.After(s.alarmUntil) {
+	switch {
+	case now.After(s.alarmUntil):
+		return true
+	case backlog > mostBacklog:
+		return false
+	case effective == 0:
 		return true
 	}
 	if s.spent = max(s.spent-passed*unitRate/(effective*effective), 0); s.spent+1 > shedderBurst {

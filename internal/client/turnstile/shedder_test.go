@@ -21,7 +21,7 @@ func TestSearchesAreShedOnlyWhileTheyQueueAndOneHasRunOutOfTime(t *testing.T) {
 		now, admitted := time.Unix(0, 0), 0
 		for range 100 {
 			s.Flagged(now.Add(-c.flaggedAfter), now)
-			if now = now.Add(c.gap); s.Admit(now, c.excess) {
+			if now = now.Add(c.gap); s.Admit(now, 0, c.excess) {
 				admitted++
 			}
 		}

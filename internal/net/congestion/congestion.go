@@ -28,20 +28,20 @@ type Control struct {
 
 // Answered counts an answer. A peer marks its answers while it is short of upload or disk.
 func (c *Control) Answered(now time.Duration, marked bool) {
-	c.pace.advance(now, c.level(now))
+	c.advance(now)
 	c.steady.note(now, marked, steadyAnswers)
 	c.latest.note(now, marked, latestAnswers)
 }
 
 // RoundTrip takes the median of the latest round trips to all peers.
 func (c *Control) RoundTrip(now, median time.Duration) {
-	c.pace.advance(now, c.level(now))
+	c.advance(now)
 	c.delay.note(now, median)
 }
 
 // ForgetRoundTrips drops what round trips have shown, once they are known to have another cause.
 func (c *Control) ForgetRoundTrips(now time.Duration) {
-	c.pace.advance(now, c.level(now))
+	c.advance(now)
 	c.delay = delay{}
 }
 
@@ -52,20 +52,21 @@ func (c *Control) Marked(now time.Duration) float64 { return c.steady.at(now) }
 // can end it. Marks do not count: a peer that is short of upload refuses what it cannot serve, and keeps no queue.
 func (c *Control) Excess() float64 { return max(c.delay.level()-slowestLevel, 0) }
 
-// level is the one measure of congestion. It is 0 in an idle network, and writers keep it near 1 in a busy one.
-func (c *Control) level(now time.Duration) float64 {
-	return max(min(c.latest.at(now)/markedTarget, mostByMarks), c.delay.level())
+// advance tells the pace of the levels that have held since the last event.
+// A level is 0 in an idle network, and writers keep the greater near 1 in a busy one.
+func (c *Control) advance(now time.Duration) {
+	c.pace.advance(now, min(c.latest.at(now)/markedTarget, mostByMarks), c.delay.level())
 }
 
 // Wait returns how long it is, at the present pace, until so many rounds of some work may begin.
 func (c *Control) Wait(now time.Duration, work Work, rounds int) time.Duration {
-	c.pace.advance(now, c.level(now))
+	c.advance(now)
 	return c.pace.wait(work, rounds)
 }
 
 // Spend counts a round that begins, whether or not it has waited.
 func (c *Control) Spend(now time.Duration, work Work) {
-	c.pace.advance(now, c.level(now))
+	c.advance(now)
 	c.pace.spent[work]++
 }
 

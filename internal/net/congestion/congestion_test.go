@@ -94,7 +94,7 @@ func TestASlowerLinkBecomesTheBase(t *testing.T) {
 	if w.rate(Needed, baseSpan, 0, geostationary); w.Excess() == 0 {
 		t.Error("a queue has become the base within one span")
 	}
-	if w.rate(Needed, baseSpan+time.Second, 0, geostationary); w.level(w.now) > 1 {
+	if w.rate(Needed, baseSpan+time.Second, 0, geostationary); w.delay.level() > 1 {
 		t.Error("the old base has outlasted two spans")
 	}
 }
@@ -115,8 +115,8 @@ func TestALongQueueNeverPassesForTheBase(t *testing.T) {
 func TestADeepQueueStopsWritersAtOnce(t *testing.T) {
 	var w writer
 	w.rate(Needed, 20*time.Second, 0, 100*ms)
-	w.rate(Needed, 100*ms, 0, time.Second)
-	if rate := w.rate(Needed, 5*time.Second, 0, time.Second); rate > 0.5 {
+	w.rate(Needed, 100*ms, 0, 1500*ms)
+	if rate := w.rate(Needed, 5*time.Second, 0, 1500*ms); rate > 0.5 {
 		t.Errorf("%.1f rounds a second", rate)
 	}
 }

@@ -24,8 +24,8 @@ const (
 	mostRate, leastRate, halvingsPerLevel, burst = 1024, 0.3, 6, 32
 	// The pace follows the level's mean over memory. One that followed the level itself would swing between its ends.
 	memory = 16 * time.Second
-	// The mean takes in at most mostLevel, or a moment's flood would stop writers for long after it has drained.
-	mostLevel = 3
+	// A part of a rise counts at once, since the queue goes on growing until the mean has followed.
+	marksAtOnce, delayAtOnce = 0.5, 0.3
 )
 
 // slowestLevel is that at which the pace is leastRate.
@@ -39,13 +39,12 @@ type pace struct {
 	spent [len(shares)]float64
 }
 
-// advance takes the level that has held since the last call.
-func (p *pace) advance(now time.Duration, level float64) {
-	passed := now - p.at
-	bounded := min(level, mostLevel)
-	p.at, p.mean = now, min(bounded+(p.mean-bounded)*decay(passed, memory), slowestLevel)
-	// Half of a rise counts at once, since the queue goes on growing until the mean has followed.
-	effective := max(p.mean, (p.mean+level)/2)
+// advance takes the levels that have held since the last call.
+func (p *pace) advance(now time.Duration, byMarks, byDelay float64) {
+	// Without the bound, a moment's flood would stop writers for long after it has drained.
+	passed, level := now-p.at, max(byMarks, min(byDelay, slowestLevel))
+	p.at, p.mean = now, min(level+(p.mean-level)*decay(passed, memory), slowestLevel)
+	effective := p.mean + max(marksAtOnce*(byMarks-p.mean), delayAtOnce*(byDelay-p.mean), 0)
 	p.rate = max(mostRate*math.Exp2(-halvingsPerLevel*effective), leastRate)
 	for work, share := range shares {
 		p.spent[work] = max(p.spent[work]-share*p.rate*passed.Seconds(), 0)

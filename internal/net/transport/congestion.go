@@ -15,8 +15,6 @@ const (
 	polledWithin = time.Minute
 	// shortFor is how long a peer that marked its answer is taken to be overloaded.
 	shortFor = 20 * time.Second
-	// backlogPerLevel is the wait for our own upload that counts as one level of congestion.
-	backlogPerLevel = 150 * time.Millisecond
 )
 
 // Short reports whether a peer has lately said that it is overloaded. Work that others can do should go to them.
@@ -62,12 +60,12 @@ func (e *Endpoint) ShortItself() bool {
 	return e.marksAnswers(e.now())
 }
 
-// Excess returns how long searches queue, in levels of congestion: on their way, beyond what writers can end by
-// slowing down, or for this peer's own upload.
-func (e *Endpoint) Excess() float64 {
+// SearchQueues returns what a new search would meet: the wait for this peer's own upload, and the congestion
+// that writers cannot end by slowing down.
+func (e *Endpoint) SearchQueues() (backlog time.Duration, excess float64) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return max(e.congestion.Excess(), float64(e.outflow.Backlog(e.now(), upload.Asking))/float64(backlogPerLevel))
+	return e.outflow.Backlog(e.now(), upload.Asking), e.congestion.Excess()
 }
 
 // PaceWait returns how long congestion holds back so many rounds of this peer's writes.
