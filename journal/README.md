@@ -27,7 +27,7 @@ Measurements of earlier code: [tail](measurements/tail.md), [cheaper-searches](m
 - [notices](decisions/notices.md): telling a term's contacts that it is hot.
 - [signed-pages](decisions/signed-pages.md): pages that no relay need be believed for.
 - [shard-size](decisions/shard-size.md): how large a shard and how busy a lane should be.
-- [folding-lanes](decisions/folding-lanes.md): what becomes of lanes that fall silent.
+- [folding-lanes](replaced/folding-lanes.md): what becomes of lanes that fall silent.
 - [scheduler](decisions/scheduler.md): one owner for the upload, and why queues lost.
 - [congestion](decisions/congestion.md): one measure of shortage, and a pace for writers.
 - [overload](decisions/overload.md): the first ways of living within the budget. *Partly replaced* by [scheduler](decisions/scheduler.md): the buckets and their levels.

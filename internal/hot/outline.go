@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
 	"github.com/murmur-search/murmur/internal/proto/wire"
@@ -33,12 +34,16 @@ func (o Outline) Encode() *wire.Outline {
 	return nil
 }
 
-// Agreed returns the most that some group of the given size supports, in each respect. It reports
-// false if there is no such group. A hand-over that is neither held nor lacked by one is not ruled out.
+// Agreed returns the most that some group supports, in each respect. It reports false if there are fewer than needs.
+// A hand-over that is neither held nor lacked by a group is not ruled out. An outline proves nothing, so where four
+// are needed and more have answered it takes five, and four liars cannot overrule an honest one.
 func Agreed(home shard.Shard, all []Outline, needs int) (o Outline, ok bool) {
 	all = slices.DeleteFunc(slices.Clone(all), func(o Outline) bool { return Age(o.AsOf) >= MaxAge })
 	if len(all) < needs {
 		return o, false
+	}
+	if needs == ring.Confirming {
+		needs = min(len(all), ring.Replicas)
 	}
 	var sinces, vacants []uint64
 	var shown []shard.Handover
@@ -62,7 +67,7 @@ func Agreed(home shard.Shard, all []Outline, needs int) (o Outline, ok bool) {
 	o.Since, o.Vacant = sinces[len(all)-needs], vacants[needs-1]
 	for _, h := range shown {
 		holders := quorum.Count(all, func(one Outline) bool { return slices.Contains(one.Lanes, h) })
-		if holders >= needs && h.LaneBits > 0 && len(o.Lanes) < MaxOutlineLanes {
+		if holders >= needs && h.Width > 0 && len(o.Lanes) < MaxOutlineLanes {
 			o.Lanes = append(o.Lanes, h)
 		} else if lackers := quorum.Count(all, func(one Outline) bool {
 			return one.Vacant <= o.Vacant && !slices.Contains(one.Lanes, h)

@@ -13,8 +13,8 @@ import (
 
 func TestLiarsCannotNarrowAnOutline(t *testing.T) {
 	home, now := shard.Word("#storm").Shard, posting.OrderAt(time.Date(2026, 1, 1, 12, 0, 0, 0, time.UTC))
-	lanes := shard.Handover{Range: shard.RangeAt(now, shard.LaneDepth), LaneBits: 2}
-	invented := shard.Handover{Range: lanes.Range, LaneBits: 8}
+	lanes := shard.Lanes(now, 4)
+	invented := shard.Lanes(now, shard.MaxWidth)
 	honest := Outline{Since: 7, Vacant: lanes.Range.Start, Lanes: []shard.Handover{lanes}, AsOf: time.Now()}
 	for name, lie := range map[string]Outline{
 		"no past and no lanes": {Since: math.MaxUint64},

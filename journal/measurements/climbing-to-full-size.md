@@ -154,7 +154,7 @@ The runs showed one and two silent gaps, all in searches for people with honest 
 
 ## Every size with one commit
 
-Since the last run of 400,000, lanes [fold without the few that do not answer](../decisions/folding-lanes.md), a term's plain page [has its own ration of reads](../decisions/side-queries-starve-the-tree.md), and ranges with hostile voters [save on the votes that they have](../decisions/voters.md).
+Since the last run of 400,000, lanes [fold without the few that do not answer](../replaced/folding-lanes.md), a term's plain page [has its own ration of reads](../decisions/side-queries-starve-the-tree.md), and ranges with hostile voters [save on the votes that they have](../decisions/voters.md).
 
 **Questions.** With seed 9006 again, does the audit pass, and are the spells gone? No smaller network showed the audit's failure until a dead lane was planted in it, so only this run can tell whether that was the cause.
 How much do waits and bytes grow from 2,000 peers to 20,000, 100,000 and 400,000 with the same code? Does the range that the real faults stopped now save again?

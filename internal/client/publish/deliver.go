@@ -29,7 +29,7 @@ const (
 	// maxHinted bounds the hand-overs that a tombstone follows on contacts' word.
 	maxHinted = 4
 	// maxRivals is the number of a shard's hand-overs that can contain one record.
-	maxRivals = 64 + shard.MaxLaneBits
+	maxRivals = 64 + shard.MaxWidth
 	// After so many false hints the home is asked itself. No other failure sends a writer there, or a slow lane would swamp it.
 	maxRefuted = 2
 	// maxLaneTries is how often a post is tried at a lane before its way there is checked.
@@ -194,9 +194,8 @@ func (j *job) deliver(d *delivery, record *posting.Record, t *ticket, pay func()
 			return false
 		}
 		w := &writing{job: j, delivery: d, ticket: t, subject: record, doubted: d.tried || j.follows(), write: wire.Write{Shard: to, Record: record.Raw, Hinted: hinted}}
-		w.returned = depth > 0 && to.IsHome()
 		// A card fits no child, and earlier releases let strangers split its home.
-		w.write.Insists = w.returned || record.Kind == posting.Card || d.dividedAt == to && d.divided >= insistAfter
+		w.write.Insists = record.Kind == posting.Card || d.dividedAt == to && d.divided >= insistAfter
 		if w.isAtAuthor() {
 			w.write.Unheard, w.write.Unfinished = j.unheard(record), d.opens
 			w.write.Wary = w.write.Unheard != 0 && j.isWary()
@@ -215,9 +214,8 @@ func (j *job) deliver(d *delivery, record *posting.Record, t *ticket, pay func()
 		} else if !h.hinted {
 			d.refuted = 0
 		}
-		// What a home had may be a folded copy of a post that is still in its lane.
-		admitted, replaced = admitted && !h.notAdmitted, replaced || h.replaced && !to.IsHome()
-		if depth == 1 && record.Kind == posting.Post && to.LaneBits > 0 && !h.unconfirmed {
+		admitted, replaced = admitted && !h.notAdmitted, replaced || h.replaced
+		if depth == 1 && record.Kind == posting.Post && to.InLane() && !h.unconfirmed {
 			d.lane, d.laneHinted = to, hinted
 		}
 		for i, handover := range h.onward {
@@ -236,7 +234,7 @@ func (j *job) deliver(d *delivery, record *posting.Record, t *ticket, pay func()
 		return h.saved
 	}
 	lane := d.lane
-	if d.lane = (shard.Shard{}); lane.LaneBits > 0 && d.laneTries < maxLaneTries {
+	if d.lane = (shard.Shard{}); lane.InLane() && d.laneTries < maxLaneTries {
 		d.laneTries++
 		d.saved = follow(lane, d.laneHinted, 1)
 	} else {

@@ -24,7 +24,7 @@ type advice []shard.Handover
 // false lane takes a second to refute. A liar could choose, among ranges of any depth, one whose replicas are hostile.
 func (a *advice) hear(route overlay.Route, home shard.Shard, post *posting.Record) (lanes []shard.Handover, sure bool) {
 	named := wire.DecodeNote[wire.Advice](route.Note).Lanes
-	lanes = usable(slices.DeleteFunc(named, func(h shard.Handover) bool { return h.LaneBits == 0 }), home, post)
+	lanes = home.Ways(slices.DeleteFunc(named, func(h shard.Handover) bool { return h.Width == 0 }), post.ID)
 	sure = len(lanes) > 0 && (route.Local || slices.Contains(*a, lanes[0]))
 	*a = append(*a, lanes...)
 	return lanes, sure

@@ -143,7 +143,7 @@ func (k *checker) offer(ctx context.Context, to peerid.Peer, offer wire.Request[
 	method.Habitual = true // those that have missed a record are the busiest
 	switch reply, err := method.Call(ctx, k.publisher.Endpoint, to, offer); {
 	case err != nil:
-	case reply.Body.Outcome == wire.Stored, reply.Body.IsClosed():
+	case reply.Body.Outcome == wire.Stored:
 		// That needs no lease, since three droppers could deny it one.
 		return recheck.Held
 	case reply.Body.Outcome == wire.Wanted, reply.Body.Outcome == wire.Unconfirmed:

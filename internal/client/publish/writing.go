@@ -51,8 +51,6 @@ type writing struct {
 	displaced []byte
 	// doubted says that an earlier round or another writer may have done the work.
 	doubted bool
-	// returned says that a closed lane has sent the record back to its home.
-	returned bool
 	// retried and thrifty are the delivery's as the round began. The round may linger into the next try.
 	retried, thrifty bool
 	firstTried       time.Time
@@ -79,7 +77,7 @@ func (w *writing) run() hop {
 	if w.delivery.seeds && !w.doubted {
 		w.seeding = &seeding{answered: make(chan struct{})}
 	}
-	hints := takesHints(w.write.Shard, w.subject) && w.delivery.refuted < maxRefuted && !w.returned
+	hints := takesHints(w.write.Shard, w.subject) && w.delivery.refuted < maxRefuted
 	limited, stop := w.ForRound(w.ctx)
 	routes := w.routes(limited, hints)
 	round := quorum.Start(limited, w.Client, routes, w.ask)
@@ -135,11 +133,6 @@ func leaveWithDissenters(round *quorum.Round[wire.Written], followed shard.Hando
 	}
 }
 
-// usable returns the hand-overs that could lead a record on from a shard, the one that takes new records first.
-func usable(offered []shard.Handover, from shard.Shard, record *posting.Record) []shard.Handover {
-	return slices.DeleteFunc(shard.Covering(offered, from.OrderOf(record.ID)), func(h shard.Handover) bool { return !from.Allows(h) })
-}
-
 // follow takes a round's answers until they come to something.
 func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) {
 	if hints {
@@ -160,7 +153,7 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 			continue
 		}
 		h.replaced = quorum.Count(stored, func(a written) bool { return a.Body.Replaced }) >= ring.Quorum
-		h.onward = usable(redirects(answers), w.write.Shard, w.subject)
+		h.onward = w.write.Shard.Ways(redirects(answers), w.subject.ID)
 		h.notAdmitted = quorum.Count(answers, comesTo(wire.NotAdmitted)) >= ring.Quorum
 		if h.saved || len(h.onward) > 0 || h.notAdmitted || h.unconfirmed {
 			h.divided = false

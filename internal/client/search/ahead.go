@@ -30,7 +30,7 @@ func (s *scan) readAhead(ctx context.Context, plan *readPlan) (*ahead.Read, *wir
 // firstTicket is for a lookup of the home that begins before the scan does. It may be nil.
 func (s *scan) firstTicket(ctx context.Context) (ticket *wire.Ticket) {
 	home := &source{shard: s.home, high: s.pool.high, first: true}
-	plan := s.planRead(unhurried(ctx, s.Link()), home, s.pool.low, 0, true)
+	plan := s.planRead(unhurried(ctx, s.Link()), home, s.pool.low, true)
 	s.ahead, ticket = s.readAhead(ctx, &plan)
 	return ticket
 }

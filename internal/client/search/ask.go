@@ -62,9 +62,12 @@ func lookupFor(errand wire.Errand) overlay.RouteOptions {
 
 // lookUpFirstPage looks up the home, so that contacts can count the query and advise relays.
 func (s *scan) lookUpFirstPage(ctx context.Context) {
-	s.relays = true
+	s.relays, s.routes = true, s.routesToFirstPage(ctx)
+}
+
+func (s *scan) routesToFirstPage(ctx context.Context) <-chan overlay.Route {
 	how := lookupFor(wire.Errand{Query: wire.QueryOf(s.home, s.pool.matcher.Filter), Ticket: s.firstTicket(ctx)})
-	s.routes = s.Overlay.Route(ctx, s.home.Home, how)
+	return s.Overlay.Route(ctx, s.home.Home, how)
 }
 
 // routesFor returns the lookup of a read, if it needs one, and tells the plan what that has started.
@@ -112,6 +115,7 @@ func (s *scan) drive(ctx context.Context, g *gather, first bool) gathered {
 			return func() { g.holders = append(lease.Set{}, holders...) }
 		})
 	})
+	claims := map[shard.Handover]bool{}
 	for inTime := true; inTime; {
 		event.Link = unhurried(ctx, event.Link)
 		// Nobody is late whose request is in our own queue, and a hedge would only lengthen that.
@@ -131,7 +135,7 @@ func (s *scan) drive(ctx context.Context, g *gather, first bool) gathered {
 		if first && !s.crowded && event.Route != nil && isSwamped(*event.Route) {
 			s.tell(homeSwamped)
 		}
-		if g.lacksHolders() {
+		if s.tryClaims(g, driver, claims); g.lacksHolders() {
 			lookUpHolders()
 		}
 		event, inTime = driver.Do(actions)

@@ -28,7 +28,7 @@ func nowSetBack(t *testing.T, seconds uint64) time.Time {
 func TestAClockThatIsSetBackDuringAReadExcusesNoPost(t *testing.T) {
 	pool := stormPool(shard.Top())
 	s := &scan{Reader: New(Config{Verifier: pool.verifier, Rand: rand.New(rand.NewPCG(1, 1))}), home: shard.Word("storm").Shard, pool: pool, want: api.DefaultLimit}
-	g := newGather(s.planRead(quorum.Link{}, &source{shard: s.home, high: shard.Top()}, posting.ID{}, 0, true), pool)
+	g := newGather(s.planRead(quorum.Link{}, &source{shard: s.home, high: shard.Top()}, posting.ID{}, true), pool)
 	g.Now = nowSetBack(t, 120)
 	if short := pool.verifier.Now().Add(-hot.NotYetDue).Sub(posting.FirstAt(g.dueUpTo()).Time()); short > 0 {
 		t.Errorf("%v of due posts are excused", short)

@@ -15,13 +15,18 @@ func (r *Reader) RecordsIn(
 ) (records []*posting.Record, floor posting.ID, ok bool) {
 	ctx, cancel := r.inTime(ctx, Deadline+stuckTrips*r.Endpoint.TypicalRTT()) // nobody waits for it
 	defer cancel()
-	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
-	home := shard.Shard{Home: in.Home}
-	s := &scan{Reader: r, home: home, want: api.MaxLimit, proofs: true, hints: &hints{}}
-	s.pool = r.newPool(home, everything, posting.ID{}, high)
+	s := r.scanOfAll(in, high, api.MaxLimit)
 	covered := s.coverFrom(ctx, posting.ID{}, high, in)
 	covered.settleGap()
 	s.weighTestimony(&covered)
 	records = s.pool.versions(covered.floor, func(version) bool { return true })
 	return records, covered.floor, covered.progressed && !covered.doubtful
+}
+
+// scanOfAll returns a scan for any records of a shard's term, with every shadow in full.
+func (r *Reader) scanOfAll(in shard.Shard, high posting.ID, want int) *scan {
+	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
+	home := shard.Shard{Home: in.Home}
+	p := r.newPool(home, everything, posting.ID{}, high)
+	return &scan{Reader: r, home: home, pool: p, want: want, proofs: true, hints: &hints{}}
 }

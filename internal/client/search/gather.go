@@ -6,6 +6,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
@@ -46,6 +47,9 @@ type gather struct {
 	followed int
 	// quorate is when a quorum had first answered, and askedForRecords when one of it was last asked again.
 	quorate, askedForRecords time.Time
+	// untried are the claims that the last page waited for, and hasRecords the outcomes of those that were tried.
+	untried    []shard.Handover
+	hasRecords map[shard.Handover]bool
 	// servedBy is the relay whose page ended the read.
 	servedBy peerid.ID
 	// checksVotes is set while a relay's page of four votes awaits the other holders, and votesRefuted once one of
@@ -62,6 +66,7 @@ type gather struct {
 
 func newGather(plan readPlan, p *pool) *gather {
 	g := &gather{readPlan: plan, pool: p, heldBack: map[peerid.ID]time.Duration{}}
+	g.hasRecords = map[shard.Handover]bool{}
 	g.AllSeven = plan.hurried || plan.sparing
 	g.Records, g.counsel.spare = g.sendsRecords, slices.Concat(plan.given, plan.rumoured)
 	return g
@@ -85,7 +90,7 @@ func (g *gather) step(e pageEvent) (quorum.Actions, *gathered) {
 		}
 	}
 	got := g.merge()
-	if got.flaw == flawless {
+	if g.untried = got.untried; got.flaw == flawless {
 		return quorum.Actions{}, &got
 	}
 	if got.flaw < noQuorum && g.quorate.IsZero() {

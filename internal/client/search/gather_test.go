@@ -163,7 +163,7 @@ func (p *player) begin(typical time.Duration) {
 			s.markingReads = map[shard.Shard]markingRead{s.home: {markedBy: map[peerid.ID]claims{by.ID: {implied: true}}}}
 		}
 	}
-	plan := s.planRead(p.link, &source{shard: s.home, high: shard.Top(), first: true}, posting.ID{}, 0, true)
+	plan := s.planRead(p.link, &source{shard: s.home, high: shard.Top(), first: true}, posting.ID{}, true)
 	if p.has("ticket") {
 		plan.ahead = &ahead.Read{}
 	}

@@ -1,47 +1,87 @@
 package search
 
 import (
+	"cmp"
+	"context"
+	"maps"
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/proto/quorum"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// maxLoneHandovers is the most shards that are read on the word of less than a quorum.
-const maxLoneHandovers = 4
+// Nobody relies on a hand-over before every replica with a lease has it. So a reader follows one that a quorum shows,
+// and leaves one that five pages lack. Any other is a claim: one honest holder beside four liars looks like one
+// inventor beside four honest holders. But a true child has signed records and an invented one has none, so the reader
+// looks there. It tries a page's oldest and newest claims for all of them, since an inventor can make hundreds.
 
-// handoversOf returns the hand-overs to follow, and the number of shards behind those that neither a quorum shows nor
-// enough pages lack. Nobody relies on a hand-over before every replica with a lease has it, so one that five pages lack
-// is left. One that just four lack is contested: they may be hiding it, so it is followed if that costs little.
-func (g *gather) handoversOf(
-	pages []rankedPage, floor posting.ID, enough standard,
-) (follow []shard.Handover, lone int, contested bool) {
-	var doubtful []shard.Handover
-	var behindDoubtful int
-	// Pages in doubt get here only if the answer will be flagged, and must not leave it to one replica's inventions.
+// handoversOf returns the hand-overs to follow, and the claims that have yet to be tried.
+func (g *gather) handoversOf(pages []rankedPage, floor posting.ID, enough standard) (follow, untried []shard.Handover) {
+	claimed := map[shard.Handover]bool{}
 	for h, n := range g.handoversShown(pages, floor) {
 		lacking := without(pages, func(p rankedPage) bool {
 			return g.read.Shard.OrderOf(p.Body.Floor) > h.Range.Last() || slices.Contains(p.Body.Handovers, h)
 		})
-		denied := n < len(pages) && enough(lacking, len(pages))
-		if denied && (len(lacking) != ring.Confirming || g.NeedsToConfirm() < ring.Confirming) {
-			continue
-		}
-		switch contested = contested || denied; {
+		mayBeHidden := len(lacking) == ring.Confirming && g.NeedsToConfirm() == ring.Confirming
+		switch denied := n < len(pages) && enough(lacking, len(pages)); {
+		case denied && !mayBeHidden:
 		case n >= g.Needs():
 			follow = append(follow, h)
-		case denied && n < witnesses: // or one inventor would cost every reader two round trips
-		case denied:
-			doubtful, behindDoubtful = append(doubtful, h), behindDoubtful+1<<h.LaneBits
 		default:
-			follow, lone = append(follow, h), lone+1<<h.LaneBits
+			claimed[h] = true
 		}
 	}
-	if lone+behindDoubtful <= maxLoneHandovers {
-		follow = append(follow, doubtful...)
+	believed, now := map[shard.Handover]bool{}, posting.OrderAt(g.networkNow())
+	for _, p := range pages {
+		// A range that has yet to begin holds no due post.
+		claims := without(p.Body.Handovers, func(h shard.Handover) bool {
+			return !claimed[h] || h.Lanes() > 0 && h.Range.Start > now
+		})
+		if len(claims) == 0 {
+			continue
+		}
+		tried := slices.Compact([]shard.Handover{slices.MinFunc(claims, byEnd), slices.MaxFunc(claims, byEnd)})
+		if !slices.ContainsFunc(tried, func(h shard.Handover) bool { return g.hasRecords[h] }) {
+			untried = append(untried, slices.DeleteFunc(tried, g.isTried)...)
+			continue
+		}
+		for _, h := range claims {
+			believed[h] = true
+		}
 	}
-	return follow, lone, contested
+	return slices.AppendSeq(follow, maps.Keys(believed)), untried
+}
+
+func byEnd(a, b shard.Handover) int { return cmp.Compare(a.Range.Last(), b.Range.Last()) }
+
+func (g *gather) isTried(claim shard.Handover) bool {
+	_, tried := g.hasRecords[claim]
+	return tried
+}
+
+// tryClaims looks into the children of those that a read is waiting for, unless it has begun to.
+func (s *scan) tryClaims(g *gather, driver *quorum.Driver[wire.Page], begun map[shard.Handover]bool) {
+	for _, claim := range g.untried {
+		if begun[claim] {
+			continue
+		}
+		begun[claim] = true
+		driver.Meanwhile(func(ctx context.Context) func() {
+			found, sure := s.hasAnyRecord(ctx, g.read.Shard.Children(claim)[0])
+			return func() { g.hasRecords[claim] = found || !sure }
+		})
+	}
+}
+
+// hasAnyRecord reports whether a shard or its children have one, and whether they have all said that they have none.
+func (s *scan) hasAnyRecord(ctx context.Context, in shard.Shard) (found, sure bool) {
+	look := s.scanOfAll(in, shard.Top(), 1)
+	look.ration = s.ration
+	c := look.coverFrom(context.WithValue(ctx, subscriptionsKey{}, nil), posting.ID{}, shard.Top(), in)
+	return len(look.pool.versions(posting.ID{}, func(version) bool { return true })) > 0, c.finished
 }
 
 // handoversShown counts the pages that show each hand-over of the range from a floor upwards.

@@ -17,14 +17,14 @@ import (
 const usualLetter = 80 * time.Millisecond
 
 // isHasty reports whether a peer that still has time to answer could show a page to be false.
-func (g *gather) isHasty(got gathered) bool {
+func (g *gather) isHasty() bool {
 	if len(g.markedBy) > 0 { // the read before has heard the others, and these have only just answered it
 		owesProof := func(p *pagePeer) bool { return g.markedBy[p.ID].bearOnAny(g.read.Doubted) }
 		return slices.ContainsFunc(g.Unheard(), owesProof)
 	}
 	sure := quorum.Count(g.Answers(), func(a pageAnswer) bool { return !a.Body.Partial })
 	hasTime := func(p *pagePeer) bool {
-		return !g.Due(p.Since.Add(g.timeFor(p, sure <= ring.Confirming || got.contested)))
+		return !g.Due(p.Since.Add(g.timeFor(p, sure <= ring.Confirming)))
 	}
 	return g.AwaitsContacts() || slices.ContainsFunc(g.Unheard(), hasTime)
 }

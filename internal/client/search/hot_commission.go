@@ -41,7 +41,7 @@ func (r *Reader) Commissioned(ctx context.Context, order Commission) Report {
 	p := r.newPool(order.Home, order.Matcher, posting.ID{}, shard.Top())
 	s := &scan{
 		Reader: r, home: order.Home, pool: p, want: order.Want, slack: hot.PageSlack, ration: order.Ration,
-		relaying: true, lanes: order.Lanes, lanesAtOnce: order.LanesAtOnce,
+		relaying: true, lanesAtOnce: order.LanesAtOnce, width: shard.WidthAt(order.Lanes, posting.OrderAt(r.Verifier.Now())),
 	}
 	for _, record := range order.Held {
 		s.hold(record)
@@ -77,7 +77,7 @@ func (r *Reader) Verified(
 // readOwnCopy takes this peer's page of the home in place of a quorum's, if it is sure. A vote is one of several.
 func (p *progress) readOwnCopy(ctx context.Context) {
 	home := p.sources[0]
-	g := newGather(p.planRead(p.Link(), home, p.low, 0, false), p.pool)
+	g := newGather(p.planRead(p.Link(), home, p.low, false), p.pool)
 	g.Now = time.Now()
 	self := quorum.Target{Peer: peerid.Peer{ID: p.Endpoint.ID()}, Records: true}
 	reply, err := p.caller(&g.readPlan)(ctx, self)
@@ -86,7 +86,7 @@ func (p *progress) readOwnCopy(ctx context.Context) {
 	}
 	page := g.ranked([]pageAnswer{{Body: reply.Body}})[0].Body
 	got := gathered{
-		floor: page.Floor, handovers: page.Handovers, folded: page.Folded, marks: page.Marks, scanned: int(page.Scanned),
+		floor: page.Floor, handovers: page.Handovers, marks: page.Marks, scanned: int(page.Scanned),
 		gap: page.Gap, responders: []peerid.ID{self.ID}, asOf: g.Now.Add(-time.Duration(page.AgeMS) * time.Millisecond),
 	}
 	if !page.Unmarked.IsZero() {

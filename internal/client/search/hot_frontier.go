@@ -8,7 +8,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/proto/wire"
+	"github.com/murmur-search/murmur/internal/hot"
 )
 
 // frontier is the sources that are not yet read to the end, highest first.
@@ -20,8 +20,7 @@ type frontier struct {
 	only []posting.ID
 	// future has lanes read that have yet to begin. They hold no due post, but may while a relay still serves its page.
 	future bool
-	// folded are the lanes whose newest records are at the home.
-	folded []wire.Folded
+	sample sampling
 }
 
 // floor returns the lowest ID above every unread one, and false if nothing is unread.
@@ -32,9 +31,8 @@ func (f *frontier) floor() (posting.ID, bool) {
 	return f.sources[0].high.Next(), true
 }
 
-// advance moves a source past a page and adds the shards that the page leads to. It reports
-// whether it left the last moments of some lanes unread.
-func (f *frontier) advance(got reading, now time.Time) (lagged bool) {
+// advance moves a source past a page and adds the shards that the page leads to.
+func (f *frontier) advance(got reading, now time.Time) {
 	from := got.from
 	f.sources = slices.DeleteFunc(f.sources, func(s *source) bool { return s == from })
 	if got.relayed {
@@ -43,15 +41,10 @@ func (f *frontier) advance(got reading, now time.Time) (lagged bool) {
 	if from.first && !got.relayed {
 		f.dropUnlisted(got)
 	}
-	if len(got.folded) > 0 && from.shard.IsHome() {
-		f.folded = append(f.folded, got.folded...)
-		f.sources = slices.DeleteFunc(f.sources, func(s *source) bool { return !f.trim(s) })
-		slices.SortStableFunc(f.sources, func(a, b *source) int { return b.high.Compare(a.high) })
-	}
 	if below, ok := got.floor.Previous(); ok {
 		f.add(source{shard: from.shard, high: below, again: true})
 	}
-	return f.follow(from.shard, from.high, got.handovers, now)
+	f.follow(from.shard, from.high, got.handovers, now)
 }
 
 // awaitsHome reports whether its first page has yet to come.
@@ -61,7 +54,7 @@ func (f *frontier) awaitsHome() bool {
 
 // dropUnlisted forgets the lanes that were expected and that the home's page lacks. Any below it come with the next.
 func (f *frontier) dropUnlisted(got reading) {
-	unlisted := func(s shard.Shard) bool { return s.IsLane() && !slices.Contains(got.handovers, s.Lanes()) }
+	unlisted := func(s shard.Shard) bool { return s.IsLane() && s.Lane > shard.WidthAt(got.handovers, s.Range.Start) }
 	f.sources = slices.DeleteFunc(f.sources, func(s *source) bool { return unlisted(s.shard) })
 	maps.DeleteFunc(f.seen, func(s shard.Shard, _ bool) bool { return unlisted(s) })
 }
@@ -77,53 +70,57 @@ func (f *frontier) lowerAll(floor posting.ID) {
 	}
 }
 
-// follow adds the shards that a parent's hand-overs lead to, from an ID downwards, and reports as advance does.
-func (f *frontier) follow(parent shard.Shard, from posting.ID, handovers []shard.Handover, now time.Time) (lagged bool) {
+// follow adds the shards that a parent's hand-overs lead to, from an ID downwards.
+func (f *frontier) follow(parent shard.Shard, from posting.ID, handovers []shard.Handover, now time.Time) {
 	for _, h := range handovers {
-		high := from
-		if h.LaneBits > 0 && h.Range.Start > posting.OrderAt(now) && !f.future {
-			continue
-		}
-		if h.LaneBits > 0 {
-			limit := now.Add(posting.ClockSlack)
-			if 1<<h.LaneBits > someLanes {
-				limit, lagged = now.Add(-laneLag), true
+		switch children := parent.Children(h); {
+		case h.Lanes() == 0:
+			f.open(from, children...)
+		case h.Range.Start > posting.OrderAt(now) && !f.future:
+		case len(f.only) > 0:
+			for _, id := range f.only {
+				if h.Range.Contains(id.Order()) {
+					f.open(from, parent.Child(h, id.Order()))
+				}
 			}
-			high = lower(high, posting.LastAt(posting.OrderAt(limit)))
+		case h.Width == 0 || h.Width == shard.WidthAt(handovers, h.Range.Start): // the widest has all the lanes
+			f.openLanes(children, lower(from, posting.LastAt(posting.OrderAt(now.Add(posting.ClockSlack)))), now)
 		}
-		f.open(parent.Children(h), high)
 	}
-	return lagged
 }
 
 // open adds those of some shards that are new to it, from an ID downwards.
-func (f *frontier) open(shards []shard.Shard, high posting.ID) {
+func (f *frontier) open(high posting.ID, shards ...shard.Shard) {
 	for _, s := range shards {
-		if !f.seen[s] {
-			f.seen[s] = true
-			f.add(source{shard: s, high: high})
+		f.addOnce(source{shard: s, high: high})
+	}
+}
+
+// openLanes does so for all of a hand-over's.
+func (f *frontier) openLanes(lanes []shard.Shard, high posting.ID, now time.Time) {
+	n, epoch := len(lanes), lanes[0].Range
+	isPresent := f.sample.size > 0 && epoch.Last() > posting.OrderAt(now.Add(-hot.NotYetDue))
+	for i := range n {
+		src := source{shard: lanes[(f.sample.offset+uint64(i))%uint64(n)], high: high, among: n, spare: isPresent}
+		if isPresent && i < f.sample.size && epoch.Start <= posting.OrderAt(now) {
+			src.among, src.sampled, src.spare = min(f.sample.size, n), true, false
 		}
+		f.addOnce(src)
+	}
+}
+
+func (f *frontier) addOnce(s source) {
+	if !f.seen[s.shard] {
+		f.seen[s.shard] = true
+		f.add(s)
 	}
 }
 
 func (f *frontier) add(s source) {
-	if len(f.only) > 0 && len(s.mayHold(f.only)) == 0 {
+	newest, ok := s.shard.Newest(s.high)
+	if s.high = newest; !ok || newest.Compare(f.low) < 0 || len(f.only) > 0 && len(s.mayHold(f.only)) == 0 {
 		return
 	}
-	if f.trim(&s) {
-		at := sort.Search(len(f.sources), func(i int) bool { return f.sources[i].high.Compare(s.high) < 0 })
-		f.sources = slices.Insert(f.sources, at, &s)
-	}
-}
-
-// trim lowers a source to the newest ID that only it can have, and reports whether any is left.
-func (f *frontier) trim(s *source) bool {
-	for _, folded := range f.folded {
-		if s.shard.IsLane() && s.shard.Lanes() == folded.Lanes && !slices.Contains(folded.Except, s.shard.Lane) {
-			s.high = lower(s.high, posting.LastAt(folded.From-1))
-		}
-	}
-	newest, ok := s.shard.Newest(s.high)
-	s.high = newest
-	return ok && newest.Compare(f.low) >= 0
+	at := sort.Search(len(f.sources), func(i int) bool { return f.sources[i].high.Compare(s.high) < 0 })
+	f.sources = slices.Insert(f.sources, at, &s)
 }

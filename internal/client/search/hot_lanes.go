@@ -1,7 +1,10 @@
 package search
 
 import (
+	"context"
 	"math"
+	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
@@ -9,51 +12,96 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/quorum"
 )
 
-// Lanes take turns, so a page lies in a few of them if the term was hot, and in all of them if it was not. A reader
-// has time for few waves. It reads at once all that the page probably lies in, and asks each only for its part.
+// Any lane of an epoch may hold the newest match, so a reader asks them all at once, each for its share of the page.
+// But a term with many lanes has so many new posts that a few lanes mostly fill a page that proves itself. So a read
+// of the present begins with a sample, and the other lanes are spare until that falls short.
 
-// yield is what the newest turns of the lanes that have been read in one range gave.
-type yield struct{ lanes, matches int }
+const (
+	// fewLanes are the sample for one term. Each further term doubles it.
+	fewLanes = 4
+	// Up to someLanes are read as quickly as a home is, and more with as few bytes as will do.
+	someLanes = 8
+	// A page of several terms is likely to reach back by pageSpan.
+	pageSpan = time.Minute
+)
 
-// noteYield counts a lane's newest turn.
-func (p *progress) noteYield(got reading) {
-	if lane := got.from.shard; lane.LaneBits > 0 && !got.from.again {
-		y, high := p.yields[lane.Range], got.from.high
-		p.yields[lane.Range] = yield{y.lanes + 1, y.matches + got.by.matchesBetween(posting.FirstAt(shard.TurnStart(high.Order())), high)}
+// sampling says which lanes of the present are read first.
+type sampling struct {
+	// size is 0 if all are, and offset picks them.
+	size   int
+	offset uint64
+}
+
+// samplingFor draws the lanes, so that readers spread over all. Roots draw alike within a tick, since a relay mixes its
+// parents' pages by what they share. Holders vote only if the roots' samples have fallen short.
+func (s *scan) samplingFor(high posting.ID) sampling {
+	now := s.Verifier.Now()
+	switch {
+	case s.proofs || len(s.doubted) > 0 || high.Order() < posting.OrderAt(now.Add(-hot.NotYetDue/2)):
+		return sampling{}
+	case s.relaying:
+		return sampling{s.lanesAtOnce, uint64(now.UnixNano()/int64(hot.Tick)) * fewLanes}
+	}
+	return sampling{fewLanes << min(max(len(s.pool.matcher.Terms())-1, 0), 4), uint64(now.UnixMicro())}
+}
+
+// expect adds the lanes that a term of some width has at the top of the scan, before the home has shown them.
+func (p *progress) expect(width uint8) {
+	now := p.Verifier.Now()
+	top, span := min(p.high.Order(), posting.OrderAt(now)), hot.NotYetDue
+	if len(p.pool.matcher.Terms()) > 1 {
+		span = pageSpan
+	}
+	lanes := []shard.Handover{shard.Lanes(top, width), shard.Lanes(top-min(top, uint64(span.Microseconds())), width)}
+	if width == 0 || p.proofs || !p.awaitsHome() || !p.home.Allows(lanes[0]) {
+		return
+	}
+	p.pool.noteWidths(lanes)
+	p.follow(p.home, p.high, lanes, now)
+	for _, src := range p.sources {
+		src.expected = src.shard.IsLane()
 	}
 }
 
-func (p *progress) lanesRead() (n int) {
-	for _, y := range p.yields {
-		n += y.lanes
-	}
-	return n
+// takesGuess reports whether lanes are read before any contact has answered. A crowd that has relays would swamp them.
+func (s *scan) takesGuess() bool {
+	hasRelays := s.hints.get(s.home.Home).relayed || s.relays && s.Rumours.Reach(s.query(), time.Now()) > 0
+	return len(s.given) == 0 && !hasRelays
 }
 
-// joinsWave reports whether a lane is read beside those of its range that are under way, however many they are.
-// A relay's reads are rationed, and in a strained network so are a reader's.
-func (p *progress) joinsWave(src *source, results []*posting.Record) bool {
-	if src.shard.LaneBits == 0 || p.relaying || p.Endpoint.Strained() {
-		return false
-	}
-	if len(results) == 0 && p.lanesRead() >= fewLanes {
-		return true // the term has fallen silent, and a trial of each range would only halve the pace
-	}
-	underWay := quorum.Count(p.sources, func(s *source) bool { return s.reading && s.shard.Range == src.shard.Range })
-	if underWay == 0 {
-		return false
-	}
-	if 1<<src.shard.LaneBits <= someLanes && p.want > hot.UsualDepth {
-		return true // at most rates a long page lies in all of so few
-	}
-	y := p.yields[src.shard.Range]
-	missing := p.want - quorum.Count(results, func(r *posting.Record) bool { return r.ID.Compare(src.high) > 0 })
-	return y.lanes >= fewLanes && float64(underWay)*atLeast(y.matches) < float64(missing)*float64(y.lanes)
+func isSampled(s *source) bool { return s.sampled }
+
+// holdsSpare reports whether the lanes of the sample that have yet to answer are likely to fill the page.
+// A root has no use for any other page.
+func (p *progress) holdsSpare() bool {
+	awaited := quorum.Count(p.sources, isSampled)
+	return p.relaying || awaited > 0 && len(p.notYetDue())*(p.lanesRead+awaited) >= p.least()*p.lanesRead
 }
 
-// laneShare is the most results that one of so many lanes is likely to have in a page.
-func laneShare(page int, laneBits uint8) int {
-	return min(page, max(likelyShare(page, 1<<laneBits), shard.PostsInATurn(laneBits)))
+// isCostly reports whether a lane is one of more than a crowd could read.
+func (s *source) isCostly() bool { return s.among > someLanes && !s.sampled }
+
+// awaitsRelays reports whether costly lanes are to wait. A crowd that comes at once has no relays when it first asks,
+// and would swamp the lanes from which the holders make its page. So a reader first asks for the first page once more.
+func (p *progress) awaitsRelays(ctx context.Context, holdsSpare bool) bool {
+	if next := p.sources[0]; p.mayAskAgain && !p.awaitsHome() && next.isCostly() && (!next.spare || !holdsSpare) {
+		p.mayAskAgain = false
+		p.sources = slices.Insert(p.sources, 0, &source{shard: p.home, high: p.high, first: true})
+		p.routes = p.routesToFirstPage(ctx)
+	}
+	return p.mayAskAgain || p.relays && p.awaitsHome()
+}
+
+// joinsWave reports whether a lane is read beside the shards that are under way, however many they are.
+func (p *progress) joinsWave(src *source) bool {
+	isFellow := func(s *source) bool { return s.reading && s.shard.Range == src.shard.Range }
+	return src.expected || src.shard.IsLane() && slices.ContainsFunc(p.sources, isFellow)
+}
+
+// mayRead takes a read from a relay's ration. Costly lanes count a quarter, or no vote could cover a wide term that has
+// fallen silent.
+func (p *progress) mayRead(src *source) bool {
+	return p.ration == nil || p.relaying && src.isCostly() && src.shard.Lane%fewLanes != 0 || p.ration()
 }
 
 // likelyShare is an even share of a page and two standard deviations.
@@ -62,12 +110,35 @@ func likelyShare(page, among int) int {
 	return min(page, int(math.Ceil(even+2*math.Sqrt(even))))
 }
 
-// lowFor returns the ID down to which a source is read. A lane's records of a whole minute lie between
-// those of the others, so once there are enough results, it is asked only for what could displace one.
+// lowFor returns the ID down to which a source is read. A lane's records lie between those of the others, so once
+// there are enough results, it is asked only for what could displace one.
 func (p *progress) lowFor(src *source, results []*posting.Record) posting.ID {
 	spare := p.want / 8 // another lane may hold the tombstones of some
-	if src.shard.LaneBits == 0 || p.relaying || len(results)-spare < p.want {
+	if !src.shard.InLane() || p.relaying || len(results)-spare < p.want {
 		return p.low
 	}
 	return higher(p.low, lower(results[p.want+spare-1].ID, src.high))
+}
+
+// noteWidths takes hand-overs that a home has shown, or is expected to.
+func (p *pool) noteWidths(handovers []shard.Handover) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, h := range handovers {
+		if h.Width > 0 && !slices.Contains(p.widths, h) {
+			p.widths = append(p.widths, h)
+		}
+	}
+}
+
+// sendsTo reports whether a record of some order goes to a shard by any width that is known for its epoch, or none is.
+func (p *pool) sendsTo(s shard.Shard, order uint64) bool {
+	if !s.InLane() || s.LaneBits > 0 {
+		return s.Spans(order)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	leadsThere := func(h shard.Handover) bool { return p.home.Child(h, order).Lane == s.Lane }
+	known := shard.Covering(p.widths, order)
+	return s.Spans(order) && (len(known) == 0 || slices.ContainsFunc(known, leadsThere))
 }

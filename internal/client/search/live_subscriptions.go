@@ -91,7 +91,7 @@ func noteRead(ctx context.Context, g *gather, got *gathered) {
 		return
 	}
 	now := posting.OrderAt(g.networkNow())
-	isOpenLanes := func(h shard.Handover) bool { return h.LaneBits > 0 && h.Range.Last() >= now }
+	isOpenLanes := func(h shard.Handover) bool { return h.Width > 0 && h.Range.Last() >= now }
 	what, relays := hotQuery{g.read.Shard, g.read.Filter}, g.relaysKnown()
 	v.mu.Lock()
 	defer v.mu.Unlock()

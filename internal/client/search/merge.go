@@ -23,13 +23,13 @@ const (
 	bare
 	// lapsed: it is full, but a quorum say that they may lack posts.
 	lapsed
-	// short: it lacks a record that some page refers to, or a word on a hand-over.
+	// short: it lacks a record that some page refers to.
 	short
 	// unconfirmed: it rests on only three holders or contacts, in a network that has more.
 	unconfirmed
 	// doubted: no quorum is sure, though those in doubt are so few that they may be lying.
 	doubted
-	// stuck: a quorum has answered, but its page gets nowhere.
+	// stuck: a quorum has answered, but its page gets nowhere, or it is not yet known where it leads.
 	stuck
 	noQuorum
 )
@@ -43,8 +43,8 @@ type gathered struct {
 	// gap is what the shard may lack all the same.
 	gap wire.Gap
 	support
-	// contested says that just four pages deny a hand-over that another shows.
-	contested bool
+	// untried are the hand-overs that too few pages show or lack, and whose children have yet to be heard.
+	untried []shard.Handover
 	// cutShort says that there is no page because time ran out, before some holders had had theirs.
 	cutShort bool
 	// lagging says that the doubt is about our own time, so that no page proves itself.
@@ -53,7 +53,6 @@ type gathered struct {
 	relayed    bool
 	floor      posting.ID
 	handovers  []shard.Handover
-	folded     []wire.Folded
 	marks      []wire.Mark
 	unmarked   []unmarkedPage
 	responders []peerid.ID
@@ -122,6 +121,7 @@ func (g *gather) merge() gathered {
 	has(lapsed, doubtful)
 	has(short, dissent)
 	has(unconfirmed, !doubtful && (!isConfirmed || !gapAgreed))
+	has(stuck, len(got.untried) > 0)
 	has(doubted, doubtful && got.doubters < ring.Quorum)
 	return got
 }
@@ -182,20 +182,17 @@ func (g *gather) mergePages(candidates, all []rankedPage, enough standard) (got 
 			got.unmarked = append(got.unmarked, g.unmarked(&p.Body))
 		}
 	}
-	var lone int
-	got.handovers, lone, got.contested = g.handoversOf(all, got.floor, enough)
-	got.folded = g.foldedOf(candidates, got.handovers, enough)
+	got.handovers, got.untried = g.handoversOf(all, got.floor, enough)
 
 	// A page that is not full can afford to wait for even the newest post, which may be the reader's own.
 	exhausted := got.floor == g.read.Low || len(got.handovers) > int(g.read.Handovers)/2
 	complete := exhausted && !slices.ContainsFunc(candidates[:n], func(p rankedPage) bool { return !p.resolved })
 	// References alone get nowhere: another read would only find the same peers as busy.
 	found := g.matchesAbove(got.floor)
-	leadsOn := len(got.handovers) > len(got.folded)
-	progress := got.floor.Compare(g.read.High) <= 0 && (found > 0 || leadsOn || candidates[n-1].resolved)
-	if !progress || lone > maxLoneHandovers {
+	progress := got.floor.Compare(g.read.High) <= 0 && (found > 0 || len(got.handovers) > 0 || candidates[n-1].resolved)
+	if !progress {
 		got.flaw = stuck
-	} else if lone > 0 || !complete && !g.isFull(got.floor) {
+	} else if !complete && !g.isFull(got.floor) {
 		got.flaw = short
 	}
 	return got
@@ -232,21 +229,26 @@ func (g *gather) isFull(floor posting.ID) bool {
 // isOutOfBytes reports whether a page of records ends at or above a floor. One of references goes on below it.
 func (g *gather) isOutOfBytes(floor posting.ID) bool {
 	size := 0
-	for _, record := range g.askedBetween(floor, g.read.High) {
+	for _, record := range g.ownAbove(floor) {
 		size += len(record.Raw)
 	}
 	return size > wire.MaxPageBytes
 }
 
 func (g *gather) isBare(got gathered) bool {
-	return got.divided || !got.doubtful && g.isHasty(got)
+	return got.divided || !got.doubtful && g.isHasty()
 }
 
 func (g *gather) lacksDue(p rankedPage) bool { return p.floor != higher(p.Body.Floor, g.read.Low) }
 
-func (g *gather) matchesAbove(floor posting.ID) int { return g.matchesBetween(floor, g.read.High) }
+func (g *gather) matchesAbove(floor posting.ID) int { return len(g.ownAbove(floor)) }
 
-func (g *gather) matchesBetween(floor, high posting.ID) int { return len(g.askedBetween(floor, high)) }
+// ownAbove returns the matches that count towards this shard's page. Those of other lanes fit a lane too.
+func (g *gather) ownAbove(floor posting.ID) []*posting.Record {
+	return slices.DeleteFunc(g.askedBetween(floor, g.read.High), func(r *posting.Record) bool {
+		return g.read.Shard.InLane() && !slices.Contains(g.received, refOf(r))
+	})
+}
 
 // askedBetween returns the pool's matches that belong to this shard, and that were asked for.
 func (g *gather) askedBetween(floor, high posting.ID) []*posting.Record {

@@ -29,6 +29,8 @@ type pool struct {
 	newest map[posting.ID]version
 	// sent are verified, but no holder has listed them yet. An author can make several with one reference.
 	sent map[wire.Ref][]*posting.Record
+	// widths are the hand-overs of lanes that its scans have followed.
+	widths []shard.Handover
 	// strays are valid records that the term's shards cannot hold.
 	strays map[wire.Ref]bool
 	// horizon is the nearest of those of its pages of people, and ranks are what rankOf has worked out.

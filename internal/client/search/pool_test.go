@@ -134,7 +134,7 @@ func FuzzPage(f *testing.F) {
 	post, other := must(alice.Post(noon, "storm")), must(alice.Post(noon.Add(-time.Hour), "#storm"))
 	f.Add(must(cbor.Marshal(wire.Page{
 		Records: [][]byte{post.Raw, must(alice.Tombstone(other.ID)).Raw, other.Raw}, Refs: []wire.Ref{refOf(post)}, Floor: other.ID,
-		Handovers: []shard.Handover{{Range: shard.RangeAt(post.ID.Order(), shard.LaneDepth), LaneBits: 4}, {Range: shard.RangeAt(0, 20)}},
+		Handovers: []shard.Handover{shard.Lanes(post.ID.Order(), 16), {Range: shard.RangeAt(0, 20)}},
 	})))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var page wire.Page

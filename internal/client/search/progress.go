@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/hot"
+	"github.com/murmur-search/murmur/internal/proto/quorum"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -22,11 +23,12 @@ type progress struct {
 	high posting.ID
 	// lagging says that our time is behind the network's, so that due posts look too new to be.
 	lagging bool
-	yields  map[shard.Range]yield
+	// mayAskAgain says that the first page could come from relays, and has not.
+	mayAskAgain bool
 
-	reads                              sync.WaitGroup
-	done                               chan reading
-	running, pages, scanned, allowance int
+	reads                                         sync.WaitGroup
+	done                                          chan reading
+	running, pages, lanesRead, scanned, allowance int
 	// beforeHome counts the expected lanes that are to be heard first. They mostly fill a page that proves itself, and then the home is spared.
 	beforeHome int
 }
@@ -36,13 +38,13 @@ type progress struct {
 func (s *scan) coverFrom(ctx context.Context, low, high posting.ID, shards ...shard.Shard) coverage {
 	p := &progress{
 		scan: s, coverage: coverage{asOf: time.Now(), marks: markers{}, marking: map[shard.Shard]markingRead{}},
-		frontier: frontier{low: low, seen: map[shard.Shard]bool{}, only: s.doubted},
-		high:     high, done: make(chan reading, maxReads), allowance: readsPerScan, yields: map[shard.Range]yield{},
+		frontier: frontier{low: low, seen: map[shard.Shard]bool{}, only: s.doubted, sample: s.samplingFor(high)},
+		high:     high, done: make(chan reading, maxReads), allowance: readsPerScan,
 	}
-	if p.open(shards, high); len(shards) == 0 {
+	if p.open(high, shards...); len(shards) == 0 {
 		p.sources = []*source{{shard: s.home, high: high, first: true}}
 	}
-	p.future = s.relaying || s.proofs
+	p.future, p.mayAskAgain = s.relaying || s.proofs, s.relays && len(s.given) == 0
 	defer p.reads.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -53,8 +55,11 @@ func (s *scan) coverFrom(ctx context.Context, low, high posting.ID, shards ...sh
 	if s.relaying {
 		p.readOwnCopy(ctx)
 	}
-	if p.expect(s.lanes); len(s.lanes) > 0 {
-		p.beforeHome = min(len(p.sources)-1, fewLanes-1)
+	if s.takesGuess() {
+		p.expect(s.width)
+	}
+	if s.relaying {
+		p.beforeHome = min(quorum.Count(p.sources, isSampled), fewLanes-1)
 	}
 	told := s.hints.get(s.home.Home).told
 	var patience <-chan time.Time
@@ -70,9 +75,7 @@ func (s *scan) coverFrom(ctx context.Context, low, high posting.ID, shards ...sh
 			}
 		case <-told:
 			// Lanes on one contact's word are only read sooner than the home would have them be.
-			if lanes := s.hints.get(s.home.Home).lanes; !s.proofs && p.awaitsHome() {
-				p.expect(lanes[:min(len(lanes), hot.MaxOutlineLanes)])
-			}
+			p.expect(shard.WidthAt(s.hints.get(s.home.Home).lanes, min(high.Order(), posting.OrderAt(s.Verifier.Now()))))
 			told = nil
 		case <-patience:
 			gap := p.gap // which may matter again further down
@@ -106,27 +109,14 @@ func (p *progress) skipHome(ctx context.Context) {
 	if !ok || o.Vacant > p.high.Order() {
 		return
 	}
-	ahead := frontier{low: p.low, sources: slices.Clone(p.sources), seen: map[shard.Shard]bool{}}
-	lagged := ahead.advance(reading{from: p.sources[0], gathered: gathered{floor: posting.FirstAt(o.Vacant), handovers: o.Lanes}}, p.Verifier.Now())
-	if len(ahead.sources) > 0 {
-		p.frontier = ahead
+	ahead := p.frontier
+	ahead.sources, ahead.seen = slices.Clone(p.sources), map[shard.Shard]bool{}
+	outlined := gathered{floor: posting.FirstAt(o.Vacant), handovers: o.Lanes}
+	if ahead.advance(reading{from: p.sources[0], gathered: outlined}, p.Verifier.Now()); len(ahead.sources) > 0 {
+		p.frontier, p.asOf = ahead, earlier(p.asOf, o.AsOf)
+		p.pool.noteWidths(o.Lanes)
+		p.mayAskAgain = false
 		noteSkippedHome(ctx)
-		p.noteAge(o.AsOf, lagged)
-	}
-}
-
-// expect adds the lanes in which the newest records probably are.
-func (p *progress) expect(lanes []shard.Handover) {
-	now := p.Verifier.Now()
-	covering := shard.Covering(lanes, min(p.high.Order(), posting.OrderAt(now)))
-	if len(covering) > 0 && covering[0].LaneBits > 0 && p.home.Allows(covering[0]) {
-		p.noteAge(time.Now(), p.follow(p.home, p.high, covering[:1], now))
-	}
-}
-
-func (p *progress) noteAge(asOf time.Time, lagged bool) {
-	if p.asOf = earlier(p.asOf, asOf); lagged {
-		p.asOf = earlier(p.asOf, time.Now().Add(-laneLag-posting.ClockSlack-time.Second))
 	}
 }
 
@@ -136,7 +126,7 @@ func (p *progress) isFinished() bool {
 	if oldest, asOf := p.hints.oldestMatch(p.pool.matcher.Terms()); p.responded {
 		if i := slices.IndexFunc(p.sources, func(s *source) bool { return s.high.Compare(oldest) < 0 }); i >= 0 {
 			p.sources = p.sources[:i]
-			p.noteAge(asOf, false)
+			p.asOf = earlier(p.asOf, asOf)
 		}
 	}
 	floor, more := p.frontier.floor()
@@ -153,17 +143,21 @@ func (p *progress) provenFloor() (floor posting.ID, ok bool) {
 	if p.proofs || p.lagging || p.home.Content() != shard.Posts || !p.responded {
 		return floor, false
 	}
-	newest := p.pool.results(posting.FirstAt(posting.OrderAt(p.Verifier.Now().Add(-hot.NotYetDue)) + 1))
+	newest := p.notYetDue()
 	if len(newest) < p.least() {
 		return floor, false
 	}
 	return newest[min(len(newest), p.want)-1].ID, true
 }
 
+func (p *progress) notYetDue() []*posting.Record {
+	return p.pool.results(posting.FirstAt(posting.OrderAt(p.Verifier.Now().Add(-hot.NotYetDue)) + 1))
+}
+
 // isCurrent reports whether the scan has such a page, and may stop at it. A root's must also have a post of the
 // last tick: those that a home took before it had lanes prove themselves for 5 s, and would freeze the whole tree.
 func (p *progress) isCurrent() bool {
-	if _, proven := p.provenFloor(); !proven || !p.relaying || p.lanesRead() > 0 {
+	if _, proven := p.provenFloor(); !proven || !p.relaying || p.lanesRead > 0 {
 		return proven
 	}
 	return len(p.pool.results(posting.FirstAt(posting.OrderAt(p.Verifier.Now().Add(-hot.Tick))))) > 0
@@ -183,18 +177,18 @@ func (p *progress) startReads(ctx context.Context) bool {
 	if len(p.sources) == 0 {
 		return false
 	}
-	if p.isCurrent() && (p.sources[0].shard.LaneBits > 0 || p.sources[0].first && !p.sources[0].reading) {
+	if p.isCurrent() && (p.sources[0].shard.InLane() || p.sources[0].first && !p.sources[0].reading) {
 		return p.running > 0 // another wave of lanes would not be waited for
 	}
 	results := p.pool.results(p.low)
-	width, next := p.width(len(results)), p.sources[0]
-	last := p.responded && !p.relaying && next.shard.LaneBits == 0 && p.isLastWave(ctx)
+	width, next := p.readsAtOnce(len(results)), p.sources[0]
+	last := p.responded && !p.relaying && !next.shard.IsLane() && p.isLastWave(ctx)
 	if last && len(p.pool.matcher.Terms()) > 1 {
 		width = min(max(2*width, LastWaveReads), maxReads, len(p.sources))
 	} else if last {
 		width = max(width, 2) // the first may hold less than a page
 	}
-	if (last || width > fewLanes && len(p.sources) > fewLanes) && next.shard.LaneBits == 0 && p.scanned > 0 {
+	if (last || width > fewLanes && len(p.sources) > fewLanes) && !next.shard.IsLane() && p.scanned > 0 {
 		if !p.hints.swamped(p.pool.matcher.Terms()) {
 			p.tell(runsDeep)
 		}
@@ -202,7 +196,8 @@ func (p *progress) startReads(ctx context.Context) bool {
 			width = 1
 		}
 	}
-	running := p.running
+	running, holdsSpare := p.running, p.holdsSpare()
+	awaitsRelays, held := p.awaitsRelays(ctx, holdsSpare), false
 	if p.sources[0].first {
 		running -= btoi(p.sources[0].reading) // lanes that are expected do not wait for it
 	}
@@ -210,16 +205,16 @@ func (p *progress) startReads(ctx context.Context) bool {
 		if p.running == maxReads || p.allowance == 0 || len(results) >= p.want && src.high.Compare(results[p.want-1].ID) < 0 && p.running > 0 {
 			break
 		}
-		if src.reading || src.first && p.beforeHome > 0 {
+		held = held || src.spare && holdsSpare || src.isCostly() && awaitsRelays
+		if src.reading || src.first && p.beforeHome > 0 || held && !src.sampled {
 			continue
 		}
-		if running >= width && !p.joinsWave(src, results) || p.ration != nil && !p.ration() {
+		if running >= width && !p.joinsWave(src) || !p.mayRead(src) {
 			break
 		}
 		src.reading, p.running, p.allowance, running = true, p.running+1, p.allowance-1, running+btoi(!src.first)
-		few := width <= fewLanes || src.shard.LaneBits > 0 && width <= someLanes/2
-		padded := few && running <= 2*someLanes || last && width <= LastWaveReads
-		g := newGather(p.planRead(unhurried(ctx, p.Link()), src, p.lowFor(src, results), len(results), padded), p.pool)
+		padded := (width <= fewLanes || src.among > 0) && running <= maxReads/2 || last && width <= LastWaveReads
+		g := newGather(p.planRead(unhurried(ctx, p.Link()), src, p.lowFor(src, results), padded), p.pool)
 		g.flagged = p.doubtful
 		p.reads.Go(func() { p.done <- reading{src, p.drive(ctx, g, src.first), g} })
 	}
@@ -229,10 +224,13 @@ func (p *progress) startReads(ctx context.Context) bool {
 // take reports false if a shard could not be read.
 func (p *progress) take(got reading) bool {
 	p.running, p.beforeHome = p.running-1, p.beforeHome-1
+	if got.from.expected && !slices.Contains(p.sources, got.from) {
+		return true // the guess was wrong
+	}
 	if got.from.first {
 		p.advised = got.by.relaysKnown()
 		p.relayCount = int(got.by.counsel.reach.Share() * float64(got.by.Link.Members))
-		p.metBusy = got.by.refusals() > 0
+		p.metBusy, p.mayAskAgain = got.by.refusals() > 0, p.mayAskAgain && !got.relayed
 	}
 	p.listed = p.listed || len(got.by.received)+len(got.marks) > 0
 	if !p.responded || got.from.first && got.usable() {
@@ -253,28 +251,18 @@ func (p *progress) take(got reading) bool {
 	p.hear(got.testimony)
 	p.unmarked = append(p.unmarked, got.unmarked...)
 	p.lagging = p.lagging || got.lagging
-	p.pages++
-	p.noteYield(got)
-	p.noteAge(got.asOf, p.advance(got, p.Verifier.Now()))
+	p.pages, p.lanesRead, p.asOf = p.pages+1, p.lanesRead+btoi(got.from.shard.IsLane()), earlier(p.asOf, got.asOf)
+	p.pool.noteWidths(got.handovers)
+	p.advance(got, p.Verifier.Now())
 	return true
 }
 
-// width is how many shards it will probably take to fill the page, at the rate of matches so far.
-func (p *progress) width(found int) int {
+// readsAtOnce is how many shards it will probably take to fill the page, at the rate of matches so far.
+func (p *progress) readsAtOnce(found int) int {
 	// A child is about half as large as a home, and those of earlier releases are far smaller.
 	child := max(p.scanned/(p.pages+1), smallChild)
 	needed := float64(max(p.want-found, 0)*p.scanned) / atLeast(found) / float64(child)
-	least := 1
-	for _, next := range p.sources[:min(len(p.sources), 2)] {
-		if lanes := 1 << next.shard.LaneBits; lanes > 1 && p.lanesAtOnce > 0 {
-			return p.lanesAtOnce
-		} else if lanes == someLanes {
-			least = someLanes / 2
-		} else if lanes > 1 {
-			least = max(least, fewLanes)
-		}
-	}
-	return min(max(int(math.Ceil(1.5*needed)), least), maxReads)
+	return min(max(int(math.Ceil(1.5*needed)), 1), maxReads)
 }
 
 // atLeast takes a count to be on the low side of what chance allows, since a second wave costs two round trips.

@@ -62,24 +62,20 @@ type readPlan struct {
 	plannedAt, networkAt time.Time
 }
 
-// planRead plans the read of a source down to low when some results have been found.
-func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, found int, padded bool) readPlan {
+// planRead plans the read of a source down to low.
+func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, padded bool) readPlan {
 	p := readPlan{wanted: min(s.want, MaxLimit-s.slack), plannedAt: time.Now(), networkAt: s.Verifier.Now()}
 	p.markers, p.markingRead = s.markers, s.markingReads[src.shard]
 	p.senders = wire.Senders{Count: 2, Turn: uint8(s.Rand.IntN(ring.Replicas))}
-	lanes := 1 << src.shard.LaneBits
-	if lanes > 1 && lanes <= someLanes && found == 0 {
-		p.wanted = (p.wanted + 1) / 2 // the few lanes share the page between them
-	}
-	if lanes > 1 && !src.again && !s.relaying {
-		p.wanted = min(p.wanted, laneShare(s.want, src.shard.LaneBits))
-	}
+	p.wanted = min(p.wanted, likelyShare(s.want, max(src.among, 1)))
 	if !src.first && s.pool.hidden != nil {
 		// As many again may be hidden, so the reads double until they get past those.
 		hidden := s.pool.versions(s.pool.low, func(v version) bool { return v.matches && !v.result })
 		p.wanted = min(p.wanted+len(hidden), MaxLimit-s.slack)
 	}
-	have := without(s.have, func(r wire.Ref) bool { return r.Order() > src.high.Order() || !src.shard.Spans(r.Order()) })
+	have := without(s.have, func(r wire.Ref) bool {
+		return r.Order() > src.high.Order() || !s.pool.sendsTo(src.shard, r.Order())
+	})
 	p.read = wire.Read{
 		Shard: src.shard, Filter: s.pool.matcher.Filter, Low: low, High: src.high, Limit: uint8(p.wanted + s.slack), Handovers: math.MaxUint8,
 		Proofs: s.proofs, Doubted: src.mayHold(s.doubted), Relaying: s.relaying, Have: have[:min(len(have), 2*p.wanted)],
@@ -93,20 +89,17 @@ func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, found int
 		s.planRelays(&p)
 	}
 
-	switch crowded := s.crowded || lanes > 1; {
+	switch {
 	case len(p.given) > 0:
 	case link.Strained || link.Thin || s.relaying:
 		p.senders.Count = 1
-	case crowded: // a long page, or one of many lanes, is too dear to be sent twice
-		twice := padded && lanes <= someLanes && s.want <= hot.UsualDepth
-		p.senders.Count = 1 + uint8(btoi(twice))
-		// Lanes cost a lookup more than a home, for which a slow link has no time.
-		p.hurried = twice && lanes > 1 && !s.proofs && link.Typical >= hurriedLink
-		p.sparing = twice && !p.hurried
+	case s.crowded || src.among > someLanes: // a long page, or one of many lanes, is too dear to be sent twice
+		p.sparing = padded && src.among <= someLanes && s.want <= hot.UsualDepth
+		p.senders.Count = 1 + uint8(btoi(p.sparing))
 	case !padded: // of many shards read at once, one would be sure to need a second request
 		p.senders.Count = 3
 	default:
-		p.hurried = !s.proofs
+		p.hurried, p.sparing = !s.proofs, src.among > 1 && s.want <= hot.UsualDepth
 		p.senders.Count += uint8(btoi(src.first && link.Typical >= hurriedLink))
 	}
 	p.hurried = p.hurried || len(p.markedBy) > 0 // any of them may be a standby

@@ -27,10 +27,6 @@ const (
 	readsPerScan = 400
 	// smallChild is the number of records in a range that a small shard has handed over.
 	smallChild = shard.SmallCapacity / 3
-	// fewLanes are all read at once. Up to someLanes, a page is spread over half of them.
-	fewLanes, someLanes = 4, 16
-	// Of more, the first read are those whose turn was laneLag ago, because later posts are still on their way.
-	laneLag = 350 * time.Millisecond
 )
 
 // scan reads one term, newest first, through its home and every shard that the home leads to.
@@ -56,9 +52,8 @@ type scan struct {
 	// routes, if set, is a lookup of the home that is already under way, and ahead the read that it starts.
 	routes <-chan overlay.Route
 	ahead  *ahead.Read
-	// hints, if set, is what contacts have said about the query's terms, and lanes are those that a relay has had notice of.
+	// hints, if set, is what contacts have said about the query's terms.
 	hints *hints
-	lanes []shard.Handover
 	// width is a guess at the term's. So many lanes are read beside the home, and a wrong guess costs a round trip.
 	width uint8
 	// relays lets the first page come from relays. If some are given, only those are asked.
@@ -153,6 +148,10 @@ type source struct {
 	reading bool
 	// first is the home's first page, and again what is left below a page.
 	first, again bool
+	// among is the number of lanes that share a page with this one, itself included.
+	among int
+	// expected says that the home has yet to show this lane. Lanes of the present are either sampled or spare.
+	expected, sampled, spare bool
 }
 
 // mayHold returns those of some IDs that belong in the source.

@@ -43,7 +43,7 @@ func (u unmarkedPage) marks(p *pool) (marks []wire.Mark) {
 	}
 	p.mu.Unlock()
 	for _, r := range lacked {
-		if p.matcher.Match(r) && !p.isBeyondHorizon(r) {
+		if p.sendsTo(u.shard, r.ID.Order()) && p.matcher.Match(r) && !p.isBeyondHorizon(r) {
 			marks = append(marks, wire.MarkOf(r.ID))
 		}
 	}

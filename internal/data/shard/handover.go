@@ -4,27 +4,9 @@ import (
 	"math"
 	"slices"
 	"sort"
+
+	"github.com/murmur-search/murmur/internal/data/posting"
 )
-
-const (
-	// LaneDepth makes the ranges that a hot term spreads over lanes 67 s long.
-	LaneDepth = 64 - 26
-	// MaxLaneBits allows 256 lanes.
-	MaxLaneBits = 8
-	// Lanes take turns in slices of 33 ms, so the newest page of a hot term lies in a few of them.
-	sliceBits = 15
-)
-
-// PostsInATurn returns the posts that one of 2^bits lanes takes in its turn, at the least rate that calls for so many.
-func PostsInATurn(bits uint8) int {
-	return int(math.Ceil(LimitsOf(false).LanesRate(bits) / 4 * (1 << sliceBits) / 1e6))
-}
-
-// TurnStart returns the first order of the lane's turn that holds order.
-func TurnStart(order uint64) uint64 { return order >> sliceBits << sliceBits }
-
-// TurnEnd returns the first order of the next turn.
-func TurnEnd(order uint64) uint64 { return TurnStart(order) + 1<<sliceBits }
 
 // Range is the orders that share their first Depth bits with Start. Ranges nest or are disjoint.
 type Range struct {
@@ -58,8 +40,8 @@ type Handover struct {
 	LaneBits uint8
 }
 
-// LongestChain counts a lane, its closure, and then one hand-over for each bit of an ID.
-const LongestChain = 2 + 64*idWords
+// LongestChain counts a lane, and then one hand-over for each bit of an ID.
+const LongestChain = 1 + 64*idWords
 
 // Allows reports whether s could make this hand-over. Each goes deeper, so chains of them end.
 func (s Shard) Allows(h Handover) bool {
@@ -75,9 +57,6 @@ func (s Shard) Allows(h Handover) bool {
 
 // Child returns the shard to which s hands the records of this order.
 func (s Shard) Child(h Handover, order uint64) Shard {
-	if h.IsClosure() {
-		return Shard{Home: s.Home}
-	}
 	s.Tie, _ = s.divided()
 	s.Range = h.Range
 	if h.Width > 0 {
@@ -88,7 +67,7 @@ func (s Shard) Child(h Handover, order uint64) Shard {
 	return s
 }
 
-// Children returns every shard that a hand-over leads to. A closure has none: readers come from the home.
+// Children returns every shard that a hand-over leads to.
 func (s Shard) Children(h Handover) []Shard {
 	if h.IsClosure() {
 		return nil
@@ -116,6 +95,13 @@ func Covering(handovers []Handover, order uint64) []Handover {
 		return b.Lanes() - a.Lanes()
 	})
 	return covering
+}
+
+// Ways returns those of some hand-overs that lead an ID on from s, as Covering does. Of widths that lead it to the same
+// lane, only the greatest is among them.
+func (s Shard) Ways(handovers []Handover, id posting.ID) []Handover {
+	ways := slices.DeleteFunc(Covering(handovers, s.OrderOf(id)), func(h Handover) bool { return !s.Allows(h) })
+	return slices.CompactFunc(ways, func(a, b Handover) bool { return s.Child(a, id.Order()) == s.Child(b, id.Order()) })
 }
 
 // NextHandover decides what an overfull shard hands over: the widest range around its oldest

@@ -13,7 +13,7 @@ type Limits struct {
 	// HomeRate is the lower, since a home must also move as many old posts out.
 	HomeRate, LaneRate float64
 	// Surge is how many posts a home with upload to spare takes beyond its rate before it spreads the term.
-	// Readers pay for each lane until it is folded.
+	// Readers pay for each lane until its epoch ends.
 	Surge float64
 }
 
@@ -22,7 +22,7 @@ func LimitsOf(small bool) Limits {
 	if small {
 		return Limits{Posts: SmallCapacity, HomeRate: 40, LaneRate: 20, Surge: 30}
 	}
-	return Limits{Posts: Capacity, HomeRate: 40, LaneRate: 60, Surge: 100}
+	return Limits{Posts: Capacity, HomeRate: 25, LaneRate: 60, Surge: 100}
 }
 
 // CapacityOf returns the number of records that a shard keeps.
@@ -33,5 +33,5 @@ func (l Limits) CapacityOf(s Shard) int {
 	return l.Posts
 }
 
-// LanesRate returns the rate of 2^bits lanes.
-func (l Limits) LanesRate(bits uint8) float64 { return l.LaneRate * float64(int(1)<<bits) }
+// LanesRate returns the rate that a width bears.
+func (l Limits) LanesRate(width uint8) float64 { return l.LaneRate * float64(width) }

@@ -1,84 +1,78 @@
 package handover
 
 import (
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 )
 
+const (
+	// WatchEvery is the pause between two counts of a term's lanes.
+	WatchEvery = 4 * time.Second
+	// New lanes are counted more often, since the first estimate of a flare is too low.
+	watchNewEvery = time.Second
+	// newFor is how long that lasts.
+	newFor = 8 * time.Second
+	// A term that is still hot gets its next lanes in the last watches of an epoch.
+	renewingWatches = 3
+	openedAhead     = renewingWatches*WatchEvery + posting.ClockSlack
+)
+
 // Watch is one look at a term's lanes. Writers skip the home, so only that tells how hot the term is.
 type Watch struct {
 	// Lanes are those that take new posts.
 	Lanes shard.Handover
-	// Look is the span of orders to count, and Again the pause until the next watch.
-	Look  uint64
-	Again time.Duration
-	// IfShort are the lane bits that the term needs if its lanes are short of upload.
-	IfShort uint8
-
-	// next is what the following range has been given.
-	next          shard.Handover
-	young, ending bool
+	// Look is how far back arrivals are counted, or 0 if the lanes are too new. Again is the pause until the next watch.
+	Look, Again time.Duration
+	// renews says that the next epoch is near, and has no width yet.
+	renews bool
 }
 
-// Sight is what a Watch found: that the lanes are short of upload, or else the term's rate if it was counted.
-type Sight struct {
-	Short, Counted bool
-	Rate           float64
-}
-
-// Watch plans a look at a term that has lanes now.
+// Watch plans a look at a term that has lanes now. It reaches back no further than the present width does.
 func (w *Heat) Watch(held []shard.Handover, now time.Time) Watch {
-	lanes := LanesAt(held, posting.OrderAt(now))
-	watch := Watch{
-		Lanes: lanes, Look: ShortLook, Again: watchEvery,
-		next:  LanesAt(held, lanes.Range.Last()+1),
-		young: w.IsYoung(now),
-	}
-	if !w.JustSpread(now) { // or a burst that is over would get more
-		watch.IfShort = w.LaneBitsFor(shortLoad * w.rate)
-	}
-	if watch.young {
+	order, age := posting.OrderAt(now), now.Sub(w.widened).Abs()
+	watch := Watch{Lanes: shard.Lanes(order, shard.WidthAt(held, order)), Again: WatchEvery}
+	if age < newFor {
 		watch.Again = watchNewEvery
 	}
-	watch.ending = lanes.Range.Last() < posting.OrderAt(now.Add(renewingWatches*watch.Again))
-	if !watch.young && (watch.ending || lanes.LaneBits == shard.MaxLaneBits) {
-		watch.Look = LongLook
+	if look := min(WatchEvery, age, now.Sub(posting.FirstAt(watch.Lanes.Range.Start).Time())); look >= leastSpan {
+		watch.Look = look
 	}
+	next := watch.Lanes.Range.Last() + 1
+	watch.renews = next <= posting.OrderAt(now.Add(renewingWatches*watch.Again)) && shard.WidthAt(held, next) == 0
 	return watch
 }
 
-// Saw ends a watch, and returns the lanes to propose: more if the term has grown hotter,
-// and the next range's unless it is known to have cooled.
-func (w *Heat) Saw(watch Watch, sight Sight, now time.Time) (propose []shard.Handover) {
-	bits, hot := watch.Lanes.LaneBits, true
-	if sight.Short {
-		// A count would not show it: such lanes turn posts away, and so look the cooler the worse they fare.
-		bits, w.short, w.measured = watch.IfShort, true, now
-	} else if sight.Counted {
-		bits, hot = w.count(watch, sight.Rate, now)
+// Saw ends a watch, which may have counted the term's rate. It returns the lanes to propose: more if the term has
+// grown hotter, and the next epoch's unless it is known to have cooled.
+func (w *Heat) Saw(watch Watch, rate float64, counted bool, now time.Time) (propose []shard.Handover) {
+	width, epoch := watch.Lanes.Width, watch.Lanes.Range
+	if counted {
+		// Two liars could be behind the count of a single lane.
+		w.rate, w.measured, width = rate, now, w.widthFor(min(rate, flareWidth*w.LanesRate(width)))
 	}
-	if bits > watch.Lanes.LaneBits {
-		propose = append(propose, lanesFrom(watch.Lanes.Range.Start, bits))
+	if width > watch.Lanes.Width {
+		propose = append(propose, shard.Lanes(epoch.Start, width))
 	}
-	if watch.ending && hot && bits > watch.next.LaneBits {
-		propose = append(propose, lanesFrom(watch.Lanes.Range.Last()+1, bits))
+	if watch.renews && (!counted || rate >= coolShare*w.HomeRate) {
+		propose = append(propose, shard.Lanes(epoch.Last()+1, width))
 	}
 	return propose
 }
 
-func (w *Heat) count(watch Watch, rate float64, now time.Time) (bits uint8, hot bool) {
-	load := rate
-	if w.short {
-		load *= shortLoad
-	}
-	if bits = watch.Lanes.LaneBits; load > overrun*w.LanesRate(bits) || watch.Look == LongLook {
-		bits = w.LaneBitsFor(load)
-	}
-	if hot = rate >= w.coolRate(); watch.young {
-		rate = max(rate, w.rate) // the look reaches back before the flare
-	}
-	w.rate, w.measured, w.short = rate, now, w.short && hot
-	return bits, hot
+// Arrivals are the times at which a lane's latest posts came to one of its replicas. To count them by their dates would
+// make a lane look the cooler the further its writers have fallen behind.
+type Arrivals struct{ times []time.Duration }
+
+// Note counts a post.
+func (a *Arrivals) Note(now time.Duration) {
+	a.times = append(a.times[len(a.times)-a.Within(WatchEvery, now):], now)
+}
+
+// Within returns how many have come in the last span, which is WatchEvery at most.
+func (a *Arrivals) Within(span, now time.Duration) int {
+	older, _ := slices.BinarySearch(a.times, now-span)
+	return len(a.times) - older
 }

@@ -20,6 +20,9 @@ const (
 	longestCrowd = time.Minute
 	// A notice is spread again every repeatEvery, for members that were away. In that time a member passes it on once for each herald.
 	repeatEvery = 20 * time.Second
+	// Lanes take posts for lanesTrusted after their last notice. A home that has lost its holders may have lost the
+	// hand-over too, and the gap that it then names reaches only so far ahead.
+	lanesTrusted = 3 * repeatEvery
 )
 
 // board is the notices that a member has checked.
@@ -29,8 +32,8 @@ type board struct {
 
 type pinned struct {
 	Heat wire.Heat
-	// at is when it first came, and heralded when this member last began its spread.
-	at, heralded time.Time
+	// at is when it first came, heard when it last did, and heralded when this member last began its spread.
+	at, heard, heralded time.Time
 	// passed are the last times that it was passed on, oldest first.
 	passed []time.Time
 }
@@ -58,7 +61,7 @@ func (b board) pin(h wire.Heat, now time.Time) *pinned {
 		oldest := slices.IndexFunc(all, alike)
 		all = slices.Delete(all, oldest, oldest+1)
 	}
-	p := &pinned{Heat: h, at: now}
+	p := &pinned{Heat: h, at: now, heard: now}
 	b.homes.Add(h.Home, append(all, p))
 	return p
 }
@@ -67,12 +70,14 @@ func (b board) pin(h wire.Heat, now time.Time) *pinned {
 func (b board) lanes(home ring.Position, knownFor time.Duration, now time.Time) (lanes []shard.Handover) {
 	all, _ := b.homes.Get(home)
 	for _, p := range all {
-		if p.Heat.Query == 0 && p.Heat.Lanes.Range.Last() > posting.OrderAt(now.Add(-lanesKept)) && now.Sub(p.at).Abs() >= knownFor {
+		end := p.Heat.Lanes.Range.Last()
+		trusted := min(end, posting.OrderAt(now)) <= posting.OrderAt(p.heard.Add(lanesTrusted))
+		if p.Heat.Query == 0 && trusted && end > posting.OrderAt(now.Add(-lanesKept)) && now.Sub(p.at).Abs() >= knownFor {
 			lanes = append(lanes, p.Heat.Lanes)
 		}
 	}
 	slices.SortFunc(lanes, func(a, b shard.Handover) int {
-		return cmp.Or(cmp.Compare(b.Range.Start, a.Range.Start), cmp.Compare(b.LaneBits, a.LaneBits))
+		return cmp.Or(cmp.Compare(b.Range.Start, a.Range.Start), cmp.Compare(b.Width, a.Width))
 	})
 	return lanes
 }

@@ -204,7 +204,8 @@ func (c *Crier) serveNotice(_ context.Context, _ peerid.Peer, n wire.Notice) (st
 		return struct{}{}, errUnproven
 	}
 	c.mu.Lock()
-	known := c.board.find(n.Heat) != nil
+	p := c.board.find(n.Heat)
+	known := p != nil && now.Sub(p.heard).Abs() < repeatEvery/2
 	c.mu.Unlock()
 	if known && n.Arc == nil {
 		return struct{}{}, nil
@@ -223,6 +224,7 @@ func (c *Crier) serveNotice(_ context.Context, _ peerid.Peer, n wire.Notice) (st
 // admit puts a proven fact on the board, and returns nil if there have been too many. It needs c.mu.
 func (c *Crier) admit(h wire.Heat, now time.Time) *pinned {
 	if p := c.board.find(h); p != nil {
+		p.heard = now
 		return p
 	}
 	allowance := c.newLanes

@@ -26,7 +26,8 @@ const (
 // IsNews reports whether a fact is well formed and about the present.
 func IsNews(h wire.Heat, now time.Time) bool {
 	if h.Query == 0 {
-		return h == wire.Heat{Home: h.Home, Lanes: h.Lanes} && h.Lanes.LaneBits > 0 && shard.Shard{Home: h.Home}.Allows(h.Lanes) &&
+		return h == wire.Heat{Home: h.Home, Lanes: h.Lanes} && h.Lanes.Width > 0 &&
+			shard.Shard{Home: h.Home}.Allows(h.Lanes) &&
 			h.Lanes.Range.Overlaps(posting.OrderAt(now.Add(-lanesBehind)), posting.OrderAt(now.Add(lanesAhead)))
 	}
 	return h.Lanes == shard.Handover{} && h.Level <= maxLevel &&

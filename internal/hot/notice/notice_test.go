@@ -19,8 +19,8 @@ const home = ring.Position(4 << 20)
 
 var epoch = time.Unix(1_800_000_000, 0)
 
-func lanesAt(at time.Time, bits uint8) wire.Heat {
-	return wire.Heat{Home: home, Lanes: shard.Handover{Range: shard.RangeAt(posting.OrderAt(at), shard.LaneDepth), LaneBits: bits}}
+func lanesAt(at time.Time, width uint8) wire.Heat {
+	return wire.Heat{Home: home, Lanes: shard.Lanes(posting.OrderAt(at), width)}
 }
 
 func crowdAt(at time.Time, level uint8) wire.Heat {
@@ -32,7 +32,8 @@ func TestOnlyWellFormedFactsAboutThePresentAreNews(t *testing.T) {
 	both.Query, both.Period, deep.Lanes.Range.Depth = 1, crowdAt(epoch, 0).Period, 64
 	for h, want := range map[wire.Heat]bool{
 		lanesAt(epoch, 2): true, lanesAt(epoch.Add(-time.Minute), 8): true, crowdAt(epoch, maxLevel): true,
-		lanesAt(epoch.Add(-3*time.Minute), 2): false, lanesAt(epoch.Add(3*time.Minute), 2): false, lanesAt(epoch, 0): false, lanesAt(epoch, 9): false,
+		lanesAt(epoch.Add(-20*time.Minute), 2): false, lanesAt(epoch.Add(20*time.Minute), 2): false,
+		lanesAt(epoch, 0): false, lanesAt(epoch, shard.MaxWidth+1): false,
 		crowdAt(epoch.Add(-2*crowdPeriod), 0): false, crowdAt(epoch.Add(2*crowdPeriod), 0): false, crowdAt(epoch, maxLevel+1): false,
 		both: false, deep: false,
 	} {
@@ -85,8 +86,24 @@ func TestCrowdsPushNoLanesOffTheBoard(t *testing.T) {
 	if all, _ := b.homes.Peek(home); len(all) != 2+maxPerHome || !slices.Equal(b.lanes(home, 0, epoch), []shard.Handover{many.Lanes, few.Lanes}) {
 		t.Errorf("%d facts, with the lanes %v", len(all), b.lanes(home, 0, epoch))
 	}
-	if lanes := b.lanes(home, 0, epoch.Add(lanesKept+2*time.Minute)); lanes != nil {
+	if lanes := b.lanes(home, 0, epoch.Add(lanesKept+18*time.Minute)); lanes != nil {
 		t.Errorf("minutes later it still gives %v", lanes)
+	}
+}
+
+// Or writers would go on filling lanes that a home has lost, with posts that are newer than its gap.
+func TestLanesTakePostsOnlyWhileTheirHomeRepeatsThem(t *testing.T) {
+	b, lanes := newBoard(), lanesAt(epoch, 2)
+	end := posting.FirstAt(lanes.Lanes.Range.Last()).Time()
+	p := b.pin(lanes, epoch)
+	if b.lanes(home, 0, epoch.Add(lanesTrusted)) == nil || b.lanes(home, 0, epoch.Add(2*lanesTrusted)) != nil {
+		t.Error("lanes are not trusted for just as long as they should be")
+	}
+	if b.lanes(home, 0, end.Add(time.Minute)) != nil {
+		t.Error("lanes that were not repeated are back once their epoch has ended")
+	}
+	if p.heard = end; b.lanes(home, 0, end.Add(lanesKept/2)) == nil {
+		t.Error("lanes that lasted to their end are not kept for deletes")
 	}
 }
 

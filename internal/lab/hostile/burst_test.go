@@ -27,16 +27,16 @@ func (w *world) burst(by []*device, posts int, pause time.Duration) {
 
 // mostLanes returns the widest spread that a replica of the word's home has.
 func (w *world) mostLanes() int {
-	var bits uint8
+	width := 0
 	for _, d := range w.replicas(wordShard()) {
 		for _, e := range w.entries(d, wordShard()) {
-			bits = max(bits, e.Handover.LaneBits)
+			width = max(width, e.Handover.Lanes())
 		}
 	}
-	return 1 << bits
+	return width
 }
 
-// searchLongAfterBurst has one reader search five times a second. Lanes are for good, so each costs every search a read.
+// searchLongAfterBurst has one reader search five times a second. Lanes last, so each costs every search a read.
 func (w *world) searchLongAfterBurst(posts int) error {
 	const searches, pause = 100, 200 * time.Millisecond
 	w.start()
@@ -55,7 +55,7 @@ func (w *world) searchLongAfterBurst(posts int) error {
 }
 
 func TestABurstLeavesAWordCheapToSearch(t *testing.T) {
-	for posts, lanes := range map[int]int{60: 1, 400: 4} {
+	for posts, lanes := range map[int]int{60: 0, 400: 4} {
 		t.Run(fmt.Sprint(posts), func(t *testing.T) {
 			simulate(t, 8, func(w *world) {
 				w.rules.SmallShards = false

@@ -26,17 +26,21 @@ func (w *world) plantInChildren(h shard.Handover, n int) (ids []string) {
 	return ids
 }
 
-func anHourAgo(depth, laneBits uint8) shard.Handover {
-	return shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(-time.Hour)), depth), LaneBits: laneBits}
+func anHourAgo(depth uint8) shard.Handover {
+	return shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(-time.Hour)), depth)}
+}
+
+func lanesOfAnHourAgo(width uint8) shard.Handover {
+	return shard.Lanes(posting.OrderAt(time.Now().Add(-time.Hour)), width)
 }
 
 // On five peers the inventors are replicas of the children too, and say that those are full.
 func TestAPostInTheChildBuysTwoInventorsNoHandover(t *testing.T) {
 	for name, invented := range map[string]func() shard.Handover{
-		"a range":    func() shard.Handover { return anHourAgo(30, 0) },
-		"ties":       func() shard.Handover { return anHourAgo(64, 0) },
-		"lanes":      func() shard.Handover { return anHourAgo(shard.LaneDepth, 4) },
-		"many lanes": func() shard.Handover { return anHourAgo(shard.LaneDepth, shard.MaxLaneBits) },
+		"a range":    func() shard.Handover { return anHourAgo(30) },
+		"ties":       func() shard.Handover { return anHourAgo(64) },
+		"lanes":      func() shard.Handover { return lanesOfAnHourAgo(16) },
+		"many lanes": func() shard.Handover { return lanesOfAnHourAgo(shard.MaxWidth) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 5, func(w *world) {
@@ -70,7 +74,7 @@ func (w *world) seal(h shard.Handover, signers ...*device) (seal shard.Seal) {
 
 func TestASealedHandoverSpreadsFromItsOnlyHolder(t *testing.T) {
 	simulate(t, 5, func(w *world) {
-		lanes, replicas := anHourAgo(shard.LaneDepth, 2), w.replicas(wordShard())
+		lanes, replicas := lanesOfAnHourAgo(4), w.replicas(wordShard())
 		posts := w.plantInChildren(lanes, 15)
 		w.plant(replicas[:1], shard.Entry{Shard: wordShard(), Handover: lanes, Seal: w.seal(lanes, replicas[:3]...)})
 		w.start()
@@ -83,7 +87,7 @@ func TestTwoInventorsCannotCompleteASeal(t *testing.T) {
 		"twice":    func(w *world, h shard.Handover, ring []*device) shard.Endorsement { return w.seal(h, ring[0])[0] },
 		"stranger": func(w *world, h shard.Handover, ring []*device) shard.Endorsement { return w.seal(h, ring[7])[0] },
 		"another range": func(w *world, _ shard.Handover, ring []*device) shard.Endorsement {
-			return w.seal(anHourAgo(31, 0), ring[2])[0]
+			return w.seal(anHourAgo(31), ring[2])[0]
 		},
 		"another shard": func(w *world, h shard.Handover, ring []*device) shard.Endorsement {
 			return shard.Word("other").Shard.Endorse(w.rules.ID(), h, ring[2].Key)
@@ -91,7 +95,7 @@ func TestTwoInventorsCannotCompleteASeal(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 12, func(w *world) {
-				h, members := anHourAgo(30, 0), w.from(wordShard().Position())
+				h, members := anHourAgo(30), w.from(wordShard().Position())
 				forged := shard.Entry{Shard: wordShard(), Handover: h}
 				forged.Seal = append(w.seal(h, members[:2]...), third(w, h, members))
 				w.corrupt(members[:2], peddle(func(*agent, ring.Arc) []wire.Stocked { return []wire.Stocked{stocked(forged)} }))
@@ -111,8 +115,8 @@ func TestHonestReplicasSignNoInvention(t *testing.T) {
 		w.start()
 		w.publish(3)
 		few := lanesNow()
-		few.LaneBits = 2
-		for _, h := range []shard.Handover{few, lanesNow(), anHourAgo(30, 0), {Range: shard.RangeAt(0, 1)}} {
+		few.Width = 4
+		for _, h := range []shard.Handover{few, lanesNow(), anHourAgo(30), {Range: shard.RangeAt(0, 1)}} {
 			proposal := wire.Endorse{Shard: wordShard(), Handovers: []shard.Handover{h}}
 			endorsed, err := ask(w.ctx, replicas[0].agent, wire.EndorseMethod, replicas[1].peer(), proposal)
 			if err != nil || len(endorsed.Signed) > 0 {
@@ -125,9 +129,8 @@ func TestHonestReplicasSignNoInvention(t *testing.T) {
 // Its tombstone goes to a lane, while a replica of the home goes on showing the post.
 func TestAFlaggedAnswerShowsNoDeletedPostOfALaneThatItCouldNotRead(t *testing.T) {
 	simulate(t, 40, func(w *world) {
-		w.lanesStayOpen = true
 		replicas := w.replicas(wordShard())
-		lanes := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(due)), shard.LaneDepth), LaneBits: 2}
+		lanes := shard.Lanes(posting.OrderAt(time.Now().Add(due)), 4)
 		time.Sleep(time.Until(posting.FirstAt(lanes.Range.Last() + 1).Time()))
 		lanes.Range.Start = lanes.Range.Last() + 1
 		w.plant(replicas, shard.Entry{Shard: wordShard(), Handover: lanes})
@@ -139,7 +142,7 @@ func TestAFlaggedAnswerShowsNoDeletedPostOfALaneThatItCouldNotRead(t *testing.T)
 		}))
 		var swamped atomic.Bool
 		w.corrupt(w.members, []trick{on(wire.ReadMethod, func(c readCall) (none wire.Reply[wire.Page], _ error) {
-			if c.request.Body.Shard.LaneBits > 0 && swamped.Load() {
+			if c.request.Body.Shard.InLane() && swamped.Load() {
 				return none, transport.ErrBusy
 			}
 			return c.honest()

@@ -35,7 +35,7 @@ func hintAtChosenLanes(c lookupCall, reply *overlay.LookupReply, advice *wire.Ad
 	laneIn := func(h shard.Handover) ring.Position { return home.Child(h, order).Position() }
 	manning := func(h shard.Handover) int { return len(c.accomplices(laneIn(h), ring.Replicas*c.Overlay.View().Gap)) }
 	best := lanesNow()
-	for h := best; h.LaneBits > 0; h.LaneBits-- {
+	for h := best; h.Width > 0; h.Width-- {
 		if manning(h) > manning(best) {
 			best = h
 		}

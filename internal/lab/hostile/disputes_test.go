@@ -27,7 +27,7 @@ func TestThePostsOfAHandoverThatOneHolderHasAreFlaggedAndThenFound(t *testing.T)
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 30, func(w *world) {
 				members := w.from(wordShard().Position())
-				lanes := shard.Entry{Shard: wordShard(), Handover: anHourAgo(shard.LaneDepth, 2)}
+				lanes := shard.Entry{Shard: wordShard(), Handover: lanesOfAnHourAgo(4)}
 				for _, rank := range signers {
 					lanes.Seal = append(lanes.Seal, w.seal(lanes.Handover, members[rank])...)
 				}
@@ -52,7 +52,7 @@ func TestThePostsOfAHandoverThatOneHolderHasAreFlaggedAndThenFound(t *testing.T)
 func TestAHolderThatSignsItsInventionFlagsAWordOnlyForAWhile(t *testing.T) {
 	simulate(t, 8, func(w *world) {
 		liar := w.replicas(wordShard())[:1]
-		invented := shard.Entry{Shard: wordShard(), Handover: anHourAgo(30, 0)}
+		invented := shard.Entry{Shard: wordShard(), Handover: anHourAgo(30)}
 		invented.Seal = w.seal(invented.Handover, liar[0], w.writer, w.reader)
 		w.hideChildrenUntil(time.Now().Add(time.Hour))
 		w.corrupt(liar, peddle(func(*agent, ring.Arc) []wire.Stocked { return []wire.Stocked{stocked(invented)} }))

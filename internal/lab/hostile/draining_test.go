@@ -13,14 +13,13 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// withAPostInALane runs a test in which two rival hand-overs cover a post, and the first one's lane has it.
+// withAPostInALane runs a test in which two widths cover a post, and the first one's lane has it.
 func withAPostInALane(t *testing.T, test func(w *world, post *posting.Record, lane, rival shard.Shard)) {
 	simulate(t, 24, func(w *world) {
-		w.lanesStayOpen = true
-		post := must(posting.Signer{Network: w.rules.ID(), Secret: w.writer.Key}.Post(time.Now().Add(-time.Hour), word))
+		post := w.postFor(lanesOfAnHourAgo(4), 4, time.Now().Add(-time.Hour))
 		var lanes []shard.Shard
-		for _, bits := range []uint8{2, 1} {
-			h := shard.Handover{Range: shard.RangeAt(post.ID.Order(), shard.LaneDepth), LaneBits: bits}
+		for _, width := range []uint8{4, 2} {
+			h := shard.Lanes(post.ID.Order(), width)
 			w.plant(w.holdersOf(wordShard()), shard.Entry{Shard: wordShard(), Handover: h})
 			lanes = append(lanes, wordShard().Child(h, post.ID.Order()))
 		}

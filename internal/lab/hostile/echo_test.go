@@ -45,8 +45,7 @@ func TestAHandoverThatOneHonestReplicaMadeHidesNothing(t *testing.T) {
 	const age = 1000 * time.Hour
 	for name, rivals := range map[string]func(order uint64) (common, rare shard.Handover){
 		"more lanes": func(order uint64) (common, rare shard.Handover) {
-			minute := shard.RangeAt(order, shard.LaneDepth)
-			return shard.Handover{Range: minute, LaneBits: 2}, shard.Handover{Range: minute, LaneBits: 4}
+			return shard.Lanes(order, 4), shard.Lanes(order, 16)
 		},
 		"a wider range": func(order uint64) (common, rare shard.Handover) {
 			return shard.Handover{Range: shard.RangeAt(order, 27)}, shard.Handover{Range: shard.RangeAt(order, 26)}
@@ -56,7 +55,7 @@ func TestAHandoverThatOneHonestReplicaMadeHidesNothing(t *testing.T) {
 			simulate(t, 12, func(w *world) {
 				dated, holders := time.Now().Add(-age), w.from(wordShard().Position())[:7]
 				common, rare := rivals(posting.OrderAt(dated))
-				if w.plant(holders, shard.Entry{Shard: wordShard(), Handover: common}); rare.LaneBits == 0 {
+				if w.plant(holders, shard.Entry{Shard: wordShard(), Handover: common}); rare.Width == 0 {
 					w.plantNewer()
 				}
 				w.corrupt(holders[:2], echoHandovers())

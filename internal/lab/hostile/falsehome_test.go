@@ -124,12 +124,11 @@ func TestAFalseHomeBringsNoDeletedPostBack(t *testing.T) {
 
 func TestAFalseHomesHandoverStopsNoLane(t *testing.T) {
 	simulate(t, 20, func(w *world) {
-		lanes := shard.Handover{Range: sleepInto(time.Second), LaneBits: 2}
+		lanes := shard.Lanes(sleepInto(time.Second).Start, 4)
 		w.plant(w.holdersOf(wordShard()), shard.Entry{Shard: wordShard(), Handover: lanes})
 		for _, lane := range wordShard().Children(lanes) {
 			w.plantHandover(shard.Shard{Home: lane.Position()}, posting.ID{}, 1)
 		}
-		w.lanesStayOpen = true
 		w.start()
 		saved := w.publish(8)
 		time.Sleep(due)
@@ -142,7 +141,7 @@ func TestAFalseHomesHandoverStopsNoLane(t *testing.T) {
 // The stray is the oldest record at the child's position, and outside its range.
 func TestAStrayInAFalseHomeKeepsNoChildFromSplitting(t *testing.T) {
 	simulate(t, 8, func(w *world) {
-		signer, at := w.signerOf(w.writer), posting.FirstAt(anHourAgo(30, 0).Range.Start)
+		signer, at := w.signerOf(w.writer), posting.FirstAt(anHourAgo(30).Range.Start)
 		child := w.plantHandover(wordShard(), at, 30)
 		var posts []*posting.Record
 		for i := range time.Duration(shard.SmallCapacity + 1) {

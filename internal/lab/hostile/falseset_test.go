@@ -108,10 +108,10 @@ func TestTwoContactsCannotSendAPostToAFalseLane(t *testing.T) {
 // hintAtFalseLane starts the network. A post that is made at once is sent to a lane with so many droppers.
 func (w *world) hintAtFalseLane(droppers int) {
 	order := posting.OrderAt(time.Now().Add(due))
-	lanes := shard.Handover{Range: shard.RangeAt(order, shard.LaneDepth), LaneBits: 1}
+	lanes := shard.Lanes(order, 2)
 	atHome := func(d *device) bool { return slices.Contains(w.replicas(wordShard()), d) }
 	for slices.ContainsFunc(w.replicas(wordShard().Child(lanes, order)), atHome) {
-		lanes.LaneBits++
+		lanes.Width++
 	}
 	var lies atomic.Int32
 	hint := routeLie{apply: func(_ lookupCall, reply *overlay.LookupReply, advice *wire.Advice) {

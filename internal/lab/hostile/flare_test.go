@@ -131,18 +131,17 @@ func TestThreeOfItsHomeBeyondACutHideNoneOfAFlaresPosts(t *testing.T) {
 	})
 }
 
-// Four lanes are meant for the rate, so no count of their posts calls for more.
-func TestLanesThatAreShortOfUploadGetMore(t *testing.T) {
+// Four lanes are meant for the rate. Every lane gets every read, so more would not help those that are short of upload.
+func TestWidthFollowsPostsAndNotUpload(t *testing.T) {
 	const pause, lasts = 20 * time.Millisecond, 14 * time.Second
-	for name, wantBits := range map[string]uint8{"with upload to spare": 2, "short": 4} {
+	for _, name := range []string{"with upload to spare", "short"} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 12, func(w *world) {
-				w.lanesStayOpen = true
 				crowd := w.addCrowd(crowdSize)
 				if name == "short" {
 					w.corrupt(w.members, spendUpload(w.reader.peer()))
 				}
-				few := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(due)), shard.LaneDepth), LaneBits: 2}
+				few := shard.Lanes(posting.OrderAt(time.Now().Add(due)), 4)
 				w.plant(w.replicas(wordShard()), shard.Entry{Shard: wordShard(), Handover: few})
 				w.start()
 				var posts sync.WaitGroup
@@ -151,12 +150,8 @@ func TestLanesThatAreShortOfUploadGetMore(t *testing.T) {
 					time.Sleep(pause)
 				}
 				posts.Wait()
-				var bits uint8
-				for _, e := range w.entries(w.replicas(wordShard())[0], wordShard()) {
-					bits = max(bits, e.Handover.LaneBits)
-				}
-				if bits != wantBits {
-					w.Errorf("the term has %d lanes", 1<<bits)
+				if w.mostLanes() != 4 {
+					w.Errorf("the term has %d lanes", w.mostLanes())
 				}
 			})
 		})

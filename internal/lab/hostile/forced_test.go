@@ -54,7 +54,7 @@ func TestTwoInventorsAndAnAbsenceDoNotScatterALargeShard(t *testing.T) {
 func TestTwoInventorsWhoPlantAPostHideNothingAfterAnAbsence(t *testing.T) {
 	simulate(t, 12, func(w *world) {
 		var offering atomic.Bool
-		replicas, h := w.replicas(wordShard()), anHourAgo(30, 0)
+		replicas, h := w.replicas(wordShard()), anHourAgo(30)
 		w.plantInChildren(h, 1)
 		w.corrupt(replicas[:2], offerOnceSet(&offering, invention{make: func() []shard.Handover { return []shard.Handover{h} }}), echoHandovers())
 		w.plant(replicas[:2], shard.Entry{Shard: wordShard(), Handover: shard.Handover{Range: shard.RangeAt(0, 64)}})
@@ -79,7 +79,7 @@ func TestTwoInventorsAndACrashScatterNoWord(t *testing.T) {
 		var begun atomic.Bool
 		replicas := w.replicas(wordShard())
 		w.plantPast(3, func(int) string { return word })
-		w.corrupt(replicas[:2], offerOnceSet(&begun, invention{make: lanesOfTheLastHour}))
+		w.corrupt(replicas[:2], offerOnceSet(&begun, invention{make: lanesOfManyEpochs}))
 		w.start()
 		saved, _ := w.search(w.reader, word)
 		begun.Store(true)
@@ -97,10 +97,10 @@ func TestTwoInventorsAndACrashScatterNoWord(t *testing.T) {
 	})
 }
 
-func lanesOfTheLastHour() (lanes []shard.Handover) {
+func lanesOfManyEpochs() (lanes []shard.Handover) {
 	for i := range 50 {
-		start := posting.OrderAt(time.Now().Add(-time.Duration(i) * time.Minute))
-		lanes = append(lanes, shard.Handover{Range: shard.RangeAt(start, shard.LaneDepth), LaneBits: 4})
+		start := posting.OrderAt(time.Now().Add(-time.Duration(i) * 18 * time.Minute))
+		lanes = append(lanes, shard.Lanes(start, 16))
 	}
 	return lanes
 }

@@ -17,8 +17,8 @@ import (
 // It returns the ids of the others.
 func (w *world) plantRivalLanes() (ids []string) {
 	var rivals []shard.Handover
-	for _, bits := range []uint8{2, 4, 6} {
-		rivals = append(rivals, anHourAgo(shard.LaneDepth, bits))
+	for _, width := range []uint8{4, 16, 64} {
+		rivals = append(rivals, lanesOfAnHourAgo(width))
 		w.plantOnHolders(shard.Entry{Shard: wordShard(), Handover: rivals[len(rivals)-1]})
 	}
 	began := posting.FirstAt(rivals[0].Range.Start).Time()
@@ -39,7 +39,6 @@ func (w *world) plantRivalLanes() (ids []string) {
 // pageThroughLanes reads long pages with no pause, beside two replicas that show deleted posts.
 // None may show one, and it returns an error if any is flagged.
 func (w *world) pageThroughLanes(reader *device) error {
-	w.lanesStayOpen = true
 	w.corrupt(w.replicas(wordShard())[1:3], resurrect())
 	saved := w.plantRivalLanes()
 	reader.host.SetLink(simnet.Link{Delay: 30 * time.Millisecond})

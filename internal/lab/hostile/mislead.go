@@ -231,7 +231,7 @@ type invention struct {
 }
 
 func lanesNow() shard.Handover {
-	return shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now()), shard.LaneDepth), LaneBits: shard.MaxLaneBits}
+	return shard.Lanes(posting.OrderAt(time.Now()), shard.MaxWidth)
 }
 
 func inventions() []invention {

@@ -95,7 +95,7 @@ func TestOneReplicaAddsNoHandoverHoweverCredible(t *testing.T) {
 func TestAnOldCopyOfADrainedRangeIsNotFetchedBack(t *testing.T) {
 	simulate(t, 8, func(w *world) {
 		const posts = 1000
-		h, holders := anHourAgo(38, 0), w.from(wordShard().Position())[:overlay.RoutePeers]
+		h, holders := anHourAgo(38), w.from(wordShard().Position())[:overlay.RoutePeers]
 		saved := w.plantInChildren(h, posts)
 		w.plant(holders, shard.Entry{Shard: wordShard(), Handover: h})
 		stale := w.entries(w.replicas(wordShard().Child(h, 0))[0], wordShard().Child(h, 0))

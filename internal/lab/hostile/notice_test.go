@@ -2,7 +2,6 @@ package hostile
 
 import (
 	"crypto/ed25519"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -45,7 +44,6 @@ func (w *world) hintingLanes(order uint64) int {
 // Members route by their own tables here, so no contact has seen a lookup of the word, as few have at full size.
 func TestOnceATermHasLanesNeitherWritersNorLanesNeedItsHome(t *testing.T) {
 	simulate(t, 40, func(w *world) {
-		w.lanesStayOpen = true
 		var asked atomic.Int32
 		count := func(s shard.Shard) {
 			if s == wordShard() {
@@ -106,8 +104,8 @@ func TestADeleteReachesLanesThatNoContactNames(t *testing.T) {
 			}
 			return reply, err
 		})})
-		few := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(due)), shard.LaneDepth), LaneBits: 2}
-		many := shard.Handover{Range: few.Range, LaneBits: 4}
+		few := shard.Lanes(posting.OrderAt(time.Now().Add(due)), 4)
+		many := shard.Lanes(few.Range.Start, shard.MaxWidth)
 		w.plant(w.replicas(wordShard()), shard.Entry{Shard: wordShard(), Handover: few}, shard.Entry{Shard: wordShard(), Handover: many})
 		w.start()
 		named.Store(&few)
@@ -117,8 +115,11 @@ func TestADeleteReachesLanesThatNoContactNames(t *testing.T) {
 		w.delete(id.String())
 		time.Sleep(due)
 		lane := wordShard().Child(few, id.Order())
+		if lane == wordShard().Child(many, id.Order()) {
+			w.Fatal("both widths lead the post to one lane")
+		}
 		for _, d := range w.replicas(lane) {
-			held := slices.DeleteFunc(w.entries(d, lane), func(e shard.Entry) bool { return e.Handover.IsClosure() })
+			held := w.entries(d, lane)
 			if len(held) != 1 || held[0].Record.Kind != posting.Tombstone {
 				w.Fatalf("the post's lane holds %d records, and not just its tombstone", len(held))
 			}
@@ -165,7 +166,7 @@ func TestOnlyAQuorumOfTheHomeCanPutLanesOnTheBoards(t *testing.T) {
 		w.start()
 		members := w.from(wordShard().Position())
 		heat := wire.Heat{Home: wordShard().Home, Lanes: lanesNow()}
-		other := wire.Heat{Home: heat.Home, Lanes: shard.Handover{Range: heat.Lanes.Range, LaneBits: heat.Lanes.LaneBits + 1}}
+		other := wire.Heat{Home: heat.Home, Lanes: shard.Lanes(heat.Lanes.Range.Start, heat.Lanes.Width-1)}
 		signedBy := func(signed wire.Heat, ranks ...int) wire.Notice {
 			n, message := wire.Notice{Heat: heat, Arc: &ring.Arc{}}, signed.Message(w.rules.ID())
 			for _, rank := range ranks {

@@ -98,7 +98,7 @@ func TestFourLiarsCutNoListShort(t *testing.T) {
 	})
 }
 
-func (w *world) hideHandovers(honest, handovers int) error {
+func (w *world) hideHandovers(liars, honest, handovers int) error {
 	var saved []string
 	for i := range handovers {
 		post := must(w.signerOf(w.writer).Post(time.Now().Add(-time.Duration(i+1)*24*time.Hour), word))
@@ -106,26 +106,32 @@ func (w *world) hideHandovers(honest, handovers int) error {
 		saved = append(saved, post.ID.String())
 	}
 	members := w.from(wordShard().Position())
-	w.corrupt(members[:4], emptyPages())
-	w.corrupt(members[4+honest:7], shun(transport.ErrSilent, always, wire.ReadMethod.Code))
+	w.corrupt(members[:liars], emptyPages())
+	w.corrupt(members[liars+honest:7], shun(transport.ErrSilent, always, wire.ReadMethod.Code))
 	w.start()
 	return w.silentlyWrong(saved)
 }
 
 func TestFourLiarsHideNoHandover(t *testing.T) {
-	for honest, handovers := range map[int]int{2: 4, 3: 5} {
-		t.Run(fmt.Sprint(honest, " honest"), func(t *testing.T) {
-			simulate(t, 12, func(w *world) { w.check(w.hideHandovers(honest, handovers)) })
+	for _, c := range []struct{ honest, handovers int }{{1, 1}, {1, 5}, {2, 4}, {2, 5}, {3, 5}} {
+		t.Run(fmt.Sprint(c.honest, " honest show ", c.handovers), func(t *testing.T) {
+			simulate(t, 12, func(w *world) { w.check(w.hideHandovers(4, c.honest, c.handovers)) })
 		})
 	}
 }
 
-// Holders that invent hand-overs beside others that sleep look the same, and must not slow or flag every search.
-func TestKnownBugFourLiarsHideHandoversFromFewHonestHolders(t *testing.T) {
-	for honest, handovers := range map[int]int{1: 1, 2: 5} {
-		t.Run(fmt.Sprint(honest, " honest"), func(t *testing.T) {
+// To look into the children of what five deny would cost a round wherever one holder is an inventor.
+func TestKnownBugFiveLiarsHideAHandover(t *testing.T) {
+	simulate(t, 12, func(w *world) { knownbug.Always(w.T, func() error { return w.hideHandovers(5, 2, 1) }) })
+}
+
+// To the reader that looks the same as four liars, until it has asked the children.
+func TestAnInventorBesideTwoSleepersFlagsNoSearch(t *testing.T) {
+	for _, kind := range inventions() {
+		t.Run(kind.name, func(t *testing.T) {
 			simulate(t, 12, func(w *world) {
-				knownbug.Always(w.T, func() error { return w.hideHandovers(honest, handovers) })
+				w.corrupt(w.holdersOf(wordShard())[5:], shun(transport.ErrSilent, always, wire.ReadMethod.Code))
+				w.expect(w.publishAmid(1, kind))
 			})
 		})
 	}

@@ -277,7 +277,7 @@ func TestAPostWhoseHandoverIsLostIsPutBackWhereReadersLook(t *testing.T) {
 				at := time.Now().Add(-time.Hour)
 				id := posting.FirstAt(posting.OrderAt(at))
 				loseHome := w.snapshot(wordShard())
-				child := w.plantHandover(wordShard(), id, shard.LaneDepth)
+				child := w.plantHandover(wordShard(), id, 38)
 				loseChild := w.snapshot(child)
 				w.start()
 				saved := w.saveAt(at, word)
@@ -345,12 +345,11 @@ func TestALossInAnyOneShardOfALongPostIsMended(t *testing.T) {
 // A look at a lane that contacts named asks only the lane's replicas.
 func TestALaneComesToNoticeThatItsHomeHasLostIt(t *testing.T) {
 	simulate(t, 8, func(w *world) {
-		lanes := anHourAgo(shard.LaneDepth, 2)
+		lanes := lanesOfAnHourAgo(4)
 		post := must(w.writersKey().Post(posting.FirstAt(lanes.Range.Start).Time(), word))
 		lane := wordShard().Child(lanes, post.ID.Order())
 		loseHome := w.snapshot(wordShard())
 		w.plantOnHolders(shard.Entry{Shard: wordShard(), Handover: lanes}, shard.Entry{Shard: lane, Record: post})
-		w.lanesStayOpen = true
 		w.start()
 		offer := wire.Offer{Shard: lane, Record: wire.RefOf(post.ID, post.Sum), Hinted: true, Insists: true}
 		expect := func(want wire.Outcome) {

@@ -45,7 +45,7 @@ func sieges() []siege {
 		{"gate", word, func(w *world) shard.Shard { return shard.Author(w.writer.author(), shard.Claims) }},
 		{"tag", word + " #" + word, func(*world) shard.Shard { return shard.Word("#" + word).Shard }},
 		{"lane", word, func(w *world) shard.Shard {
-			h, home := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(due)), shard.LaneDepth), LaneBits: 3}, w.replicas(wordShard())
+			h, home := shard.Lanes(posting.OrderAt(time.Now().Add(due)), 8), w.replicas(wordShard())
 			w.plant(home, shard.Entry{Shard: wordShard(), Handover: h})
 			lanes := wordShard().Children(h)
 			return lanes[slices.IndexFunc(lanes, func(lane shard.Shard) bool {

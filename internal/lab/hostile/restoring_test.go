@@ -80,7 +80,7 @@ func (w *world) isHeeded(said wire.Bring, visitors ...*device) bool {
 func TestALostLaneFlagsItsHomeThoughNoHolderOfThatReturns(t *testing.T) {
 	simulate(t, 8, func(w *world) {
 		w.rules.Period = time.Minute
-		lanes := anHourAgo(shard.LaneDepth, 2)
+		lanes := lanesOfAnHourAgo(4)
 		post := must(w.writersKey().Post(posting.FirstAt(lanes.Range.Start).Time(), word))
 		lane := wordShard().Child(lanes, post.ID.Order())
 		w.plantFromOwnSide(w.from(lane.Position())[:3], shard.Entry{Shard: lane, Record: post})

@@ -9,19 +9,23 @@ import (
 	"github.com/murmur-search/murmur/internal/data/shard"
 )
 
-// A term that grew hotter, or flared again, has several hand-overs of one range. The first is the last that is named.
+// A term that grew hotter has several widths in one epoch. The first is the last that is named.
 func TestADeleteReachesTheLastOfManyRivalLanes(t *testing.T) {
 	simulate(t, 16, func(w *world) {
-		first := anHourAgo(shard.LaneDepth, 1)
+		first := lanesOfAnHourAgo(2)
+		var widths []shard.Handover
 		for bits := range uint8(5) {
-			w.plant(w.holdersOf(wordShard()), shard.Entry{Shard: wordShard(), Handover: anHourAgo(shard.LaneDepth, 1+bits)})
+			widths = append(widths, lanesOfAnHourAgo(2<<bits))
+			w.plant(w.holdersOf(wordShard()), shard.Entry{Shard: wordShard(), Handover: widths[bits]})
 		}
-		post := must(w.signerOf(w.writer).Post(posting.FirstAt(first.Range.Start).Time(), word))
+		var post *posting.Record
+		for at := first.Range.Start; post == nil || len(wordShard().Ways(widths, post.ID)) < len(widths); at++ {
+			post = must(w.signerOf(w.writer).Post(posting.FirstAt(at).Time(), word))
+		}
 		lane := wordShard().Child(first, post.ID.Order())
 		w.plant(w.holdersOf(lane), shard.Entry{Shard: lane, Record: post})
 		w.plant(w.holdersOf(w.writersShard()), shard.Entry{Shard: w.writersShard(), Record: post})
 		w.start()
-		time.Sleep(foldedIn)
 		must(w.writer.Delete(w.ctx, post.ID.String(), ""))
 		time.Sleep(2 * due)
 		w.delete(post.ID.String()) // so many lanes take longer than a caller waits

@@ -15,12 +15,11 @@ import (
 
 func TestTheStormsMimicsReachTheHomeOfALane(t *testing.T) {
 	simulate(t, 20, func(w *world) {
-		lanes := shard.Handover{Range: sleepInto(time.Second), LaneBits: 2}
+		lanes := shard.Lanes(sleepInto(time.Second).Start, 4)
 		post := must(w.signerOf(w.writer).Post(time.Now(), word))
 		lane, liar := wordShard().Child(lanes, post.ID.Order()), w.from(wordShard().Position())[10]
 		w.plant(w.holdersOf(wordShard()), shard.Entry{Shard: wordShard(), Handover: lanes})
 		w.plantIn(lane, post)
-		w.lanesStayOpen = true
 		w.corrupt([]*device{liar}, mimicPosts())
 		w.start()
 		liar.agent.targets.Add(lane, struct{}{})

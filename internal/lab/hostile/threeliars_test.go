@@ -7,10 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
@@ -70,22 +68,13 @@ func TestThreeReplicasHideNoHandover(t *testing.T) {
 	})
 }
 
-func (w *world) feignFold(liars int) (saved []string) {
-	w.lanesStayOpen = true
-	saved = w.plantLanes(time.Now().Add(-due), []spell{{2, 8, time.Millisecond}})
-	w.corrupt(w.replicas(wordShard())[:liars], claimFolds())
-	w.start()
-	return saved
-}
-
-func TestThreeReplicasFeignNoFold(t *testing.T) {
-	simulate(t, 12, func(w *world) { w.expect(w.feignFold(ring.Quorum)) })
-}
-
-func TestKnownBugFourReplicasFeignAFold(t *testing.T) {
+// They show the word's lanes, and that the home has nothing. No claim of theirs can stand in for a lane's pages.
+func TestFourReplicasHideNoLanes(t *testing.T) {
 	simulate(t, 12, func(w *world) {
-		saved := w.feignFold(ring.Confirming)
-		knownbug.Always(w.T, func() error { return w.silentlyWrong(saved[:min(len(saved), api.DefaultLimit)]) })
+		saved := w.plantLanes(time.Now().Add(-due), []spell{{4, 8, time.Millisecond}})
+		w.corrupt(w.replicas(wordShard())[:ring.Confirming], hideRecordsAtHome())
+		w.start()
+		w.expect(saved)
 	})
 }
 
@@ -111,14 +100,8 @@ func (w *world) feignOutline(liars int) error {
 	return nil
 }
 
-func TestThreeReplicasFeignNoOutline(t *testing.T) {
-	simulate(t, relayNetwork, func(w *world) { w.check(w.feignOutline(ring.Quorum)) })
-}
-
-func TestKnownBugFourReplicasFeignAnOutline(t *testing.T) {
-	simulate(t, relayNetwork, func(w *world) {
-		knownbug.Always(w.T, func() error { return w.feignOutline(ring.Confirming) })
-	})
+func TestFourReplicasFeignNoOutline(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) { w.check(w.feignOutline(ring.Confirming)) })
 }
 
 func TestAnswersAreWholeRightAfterTwoCrashes(t *testing.T) {

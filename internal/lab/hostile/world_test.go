@@ -49,8 +49,8 @@ type world struct {
 	writer, reader *device
 	all            []*device
 	misbehaving    sync.WaitGroup
-	// lanesStayOpen is for tests of a hot term's lanes that do not post enough to keep it hot.
-	lanesStayOpen bool
+	// takesTurns has lanes planted as earlier releases made them.
+	takesTurns bool
 }
 
 type device struct {
@@ -145,9 +145,6 @@ func (w *world) start() {
 		if d.hostile {
 			d.agent = w.coalition.enlist(&fleet.Captive{Peer: i, Config: &config, Conn: conn, Key: d.Key, Rules: w.rules}, d.tricks)
 			d.agent.rash = d.rash
-		}
-		if w.lanesStayOpen {
-			config.Intercept = refuseFolds(config.Intercept)
 		}
 		d.Node, err = node.Start(w.ctx, config)
 		w.check(err)

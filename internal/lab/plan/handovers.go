@@ -19,8 +19,8 @@ func HandoverSchedule(seed uint64) scenario.Settings {
 	s.Name, s.Seed, s.Mode, s.Links = "handover", seed, scenario.Virtual, scenario.StormLinks
 	s.Peers = 16 + rng.IntN(13)
 	s.For, s.Settle = time.Minute, 5*time.Minute
-	// Virtual time always starts at the same moment, so this moves the end of the lanes' range through the run.
-	s.Warmup = Between(rng, 5*time.Second, 5*time.Second+time.Microsecond<<(64-shard.LaneDepth)).Round(time.Millisecond)
+	// Virtual time always starts 80 s before the end of an epoch, so this moves that end through the run.
+	s.Warmup = Between(rng, 5*time.Second, 5*time.Second+time.Microsecond<<26).Round(time.Millisecond)
 	s.Data, s.Rate = 2, "120/1m"
 	s.AuditPosts, s.AuditSearches, s.AuditPages = 50, 10, 0
 	s.Handovers = []string{scenario.Ranges, scenario.Lanes}

@@ -31,9 +31,9 @@ func (s *strike) aim() bool {
 	for s.now() < s.Settings.For-time.Second {
 		made := s.lookForHandovers()
 		awaited := slices.ContainsFunc(s.Settings.Handovers, func(kind string) bool {
-			return !slices.ContainsFunc(made, func(h handover) bool { return h.LaneBits > 0 == (kind == scenario.Lanes) })
+			return !slices.ContainsFunc(made, func(h handover) bool { return h.Width > 0 == (kind == scenario.Lanes) })
 		})
-		spared := func(h handover) bool { return awaited || !s.underWay(h) || s.Kind == plan.KillChild && h.LaneBits > 0 }
+		spared := func(h handover) bool { return awaited || !s.underWay(h) || s.Kind == plan.KillChild && h.Width > 0 }
 		if targets := slices.DeleteFunc(made, spared); len(targets) > 0 {
 			if s.handover = targets[len(targets)-1]; s.now() < s.At+ambushLook { // else it has been waiting for the latest
 				s.handover = targets[s.rng.IntN(len(targets))]
@@ -57,8 +57,11 @@ func (s *strike) aim() bool {
 // overlaps the one under way: the one that it would have made on seeing a few more or fewer posts.
 func (s *strike) plantRival() {
 	rival := s.handover.Handover
-	if rival.LaneBits > 0 {
-		rival.LaneBits = 6 - min(rival.LaneBits, 4)
+	if rival.Width > 0 {
+		rival.Width = 4 * min(rival.Width, 4)
+		if rival == s.handover.Handover {
+			rival.Width = 4
+		}
 	} else {
 		oldest := rival.Range.Start
 		for _, p := range s.replicasOf(*s.target) {
@@ -69,7 +72,7 @@ func (s *strike) plantRival() {
 		rival.Range = shard.RangeAt(oldest, uint8(int(rival.Range.Depth)+[]int{-1, 1, 2}[s.rng.IntN(3)]))
 	}
 	// No full shard gives up its newest posts.
-	if !s.target.Allows(rival) || rival.LaneBits == 0 && rival.Range.Last() > posting.OrderAt(time.Now().Add(-newerHalf)) {
+	if !s.target.Allows(rival) || rival.Width == 0 && rival.Range.Last() > posting.OrderAt(time.Now().Add(-newerHalf)) {
 		return
 	}
 	key, value := (&shard.Entry{Shard: *s.target, Handover: rival}).Encode()
@@ -80,7 +83,8 @@ func (s *strike) plantRival() {
 			s.fail("planting a hand-over", err)
 		}
 		restart()
-		s.recordFault(string(s.Kind), s.now(), s.now(), fmt.Sprintf("depth %d, %d lanes", rival.Range.Depth, 1<<rival.LaneBits), p)
+		what := fmt.Sprintf("depth %d, %d lanes", rival.Range.Depth, rival.Width)
+		s.recordFault(string(s.Kind), s.now(), s.now(), what, p)
 		s.sleep(s.Span / time.Duration(len(victims)))
 	}
 }

@@ -111,9 +111,7 @@ func (r *runner) recordHandovers() {
 	for _, h := range all {
 		home := h.term.Shard
 		entry := history.Handover{At: h.at, Term: h.term.Name, Left: r.heldByQuorum(home, h.Range)}
-		if h.LaneBits > 0 {
-			entry.Lanes = 1 << h.LaneBits
-		}
+		entry.Lanes = h.Lanes()
 		for _, p := range r.replicasOf(home) {
 			if slices.Contains(handoversOn(p, home), h.Handover) {
 				entry.Holders++

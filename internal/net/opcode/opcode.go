@@ -54,7 +54,7 @@ const (
 	Presence uint8 = 54
 	Endorse  uint8 = 60
 	Sealed   uint8 = 61
-	Fold     uint8 = 62
+	Intake   uint8 = 181
 	Lend     uint8 = 64
 	Ahead    uint8 = 70
 	Vote     uint8 = 80
@@ -112,7 +112,7 @@ var names = [256]string{
 	Presence: "presence",
 	Endorse:  "endorse",
 	Sealed:   "sealed",
-	Fold:     "fold",
+	Intake:   "intake",
 	Lend:     "lend",
 	Ahead:    "ahead",
 	Vote:     "vote",

@@ -32,7 +32,8 @@ type Heat struct {
 // Message returns the bytes that replicas sign.
 func (h Heat) Message(network [16]byte) []byte {
 	message := binary.BigEndian.AppendUint64(append([]byte("heat "), network[:]...), uint64(h.Home))
-	message = append(binary.BigEndian.AppendUint64(message, h.Lanes.Range.Start), h.Lanes.Range.Depth, h.Lanes.LaneBits, h.Level)
+	message = binary.BigEndian.AppendUint64(message, h.Lanes.Range.Start)
+	message = append(message, h.Lanes.Range.Depth, h.Lanes.Width, h.Level)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(message, h.Query), h.Period)
 }
 

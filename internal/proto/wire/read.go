@@ -115,9 +115,6 @@ type Page struct {
 	ReaderLags bool `cbor:"13,keyasint,omitzero"`
 	// LeadMS is how far a relay's time was ahead of the reader's, up to MaxLag.
 	LeadMS uint16 `cbor:"15,keyasint,omitzero"`
-	// Folded are those of the hand-overs whose lanes have nothing newer than this shard has itself.
-	// With a Limit of 0 they include those whose fold has only begun.
-	Folded []Folded `cbor:"20,keyasint,omitzero"`
 	// Ballot proves a relay's page, and then stands for its references, floor and responders.
 	Ballot Ballot `cbor:"14,keyasint,omitzero"`
 	// Listed refers to all of Records and Refs. It is not sent: a reader sets it as it verifies the page.

@@ -94,7 +94,7 @@ func exchanges() []exchange {
 	post, home := must(author.AsBeforeFormatFour().Post(epoch, "A storm")), shard.Word("storm").Shard
 	tombstone, slot := must(author.Tombstone(post.ID)), posting.Slot{Period: wire.PeriodAt(epoch, rules.Period), Number: 3}
 	admission, ref := admissionOf(post, slot), wire.RefOf(post.ID, post.Sum)
-	lanes := shard.Handover{Range: shard.RangeAt(post.ID.Order(), shard.LaneDepth), LaneBits: 2}
+	lanes := shard.Lanes(post.ID.Order(), 4)
 	key, value := (&shard.Entry{Shard: home, Record: post}).Encode()
 	tag, span, cursor := shard.Tag(key, post.Sum), wire.Span{Lo: 5, Hi: 1 << 63}, wire.Cursor{Run: 7, Seq: 9}
 	read := wire.Read{Shard: home, Filter: shard.Filter{Mode: shard.Query, Text: "storm"}, High: shard.Top(), Limit: 22, Have: []wire.Ref{ref}, Proofs: true, Role: wire.AsRelay}
@@ -131,12 +131,6 @@ func exchanges() []exchange {
 		replicated("move", wire.MoveMethod,
 			wire.Move{Parent: home, Shard: home.Child(lanes, post.ID.Order()), Offer: []wire.Ref{ref}, Records: [][]byte{post.Raw}},
 			wire.Moved{Lacks: []uint16{0}}),
-		replicated("fold", wire.FoldMethod,
-			wire.Fold{Shard: home.Child(lanes, post.ID.Order()), From: post.ID.Order(), Wanted: wire.Refs{ref}},
-			wire.Tail{
-				Turns: []wire.Turn{{Start: 1 << 15, Records: 1}},
-				From:  post.ID.Order(), Refs: wire.Refs{ref}, Records: wire.Records{post.Raw}, SettlesInMS: 900,
-			}),
 		exchangeOf("poll", wire.PollMethod,
 			wire.Poll{Cursor: cursor, Seen: 11, Disk: lineage, Recall: true},
 			wire.Polled{Cursor: cursor, Changes: []uint64{tag}, Changed: []wire.Span{span}, Digest: 13, Stretches: []wire.Stretch{{Span: span, Named: 17, History: history}},
@@ -150,7 +144,10 @@ func exchanges() []exchange {
 
 var (
 	errand = wire.Errand{Query: 19, Terms: []uint32{23}, Write: 31}
-	advice = wire.Advice{Counts: []uint16{29}, Relays: []peerid.Peer{peerOf(1)}, Reach: 2, Outline: &wire.Outline{Since: 3, Vacant: 5, AgeMS: 7}, Lanes: []shard.Handover{{Range: shard.RangeAt(1<<50, shard.LaneDepth), LaneBits: 2}}}
+	advice = wire.Advice{
+		Counts: []uint16{29}, Relays: []peerid.Peer{peerOf(1)}, Reach: 2,
+		Outline: &wire.Outline{Since: 3, Vacant: 5, AgeMS: 7}, Lanes: []shard.Handover{shard.Lanes(1<<50, 4)},
+	}
 )
 
 // These bytes are what released peers send. A new field leaves them as they are, because it is left out while zero.

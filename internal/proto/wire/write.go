@@ -265,11 +265,6 @@ type Written struct {
 	Replaced bool `cbor:"5,keyasint,omitzero"`
 }
 
-// IsClosed reports whether a lane has taken the record, but sends it on to the home.
-func (w Written) IsClosed() bool {
-	return w.Outcome == Redirected && len(w.Handovers) == 1 && w.Handovers[0].IsClosure()
-}
-
 // PutsOff reports whether the answer sends a writer away with no proof and nowhere else to go.
 func (w Written) PutsOff() bool { return w.Outcome == NotAdmitted || w.Outcome == Unconfirmed }
 
@@ -289,18 +284,20 @@ type Move struct {
 	Records [][]byte    `cbor:"4,keyasint,omitzero"`
 }
 
-// Reaches reports whether any of the records, offered or sent, has at least some order.
-func (m *Move) Reaches(order uint64) bool {
-	return slices.ContainsFunc(m.Offer, func(ref Ref) bool { return ref.Order() >= order }) ||
-		slices.ContainsFunc(m.Records, func(raw []byte) bool {
-			record, err := posting.Parse(raw)
-			return err == nil && record.ID.Order() >= order
-		})
+// FirstOrder returns that of the first record, offered or sent, or 0.
+func (m *Move) FirstOrder() uint64 {
+	if len(m.Offer) > 0 {
+		return m.Offer[0].Order()
+	}
+	if len(m.Records) > 0 {
+		if record, err := posting.Parse(m.Records[0]); err == nil {
+			return record.ID.Order()
+		}
+	}
+	return 0
 }
 
 // Moved lists, by index, the offered records that the replica lacks.
 type Moved struct {
 	Lacks []uint16 `cbor:"1,keyasint,omitzero"`
-	// ClosedFrom, if set, says that a lane takes none of them, since some lie from this order on.
-	ClosedFrom uint64 `cbor:"2,keyasint,omitzero"`
 }

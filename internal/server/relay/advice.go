@@ -162,8 +162,7 @@ func (r *Relay) adviseReader(advice *wire.Advice, from peerid.Peer, home ring.Po
 		}
 	}
 	if advice.Lanes = known.Lanes; !outlined || known.Encode() == nil {
-		// A term that needs more than a few has writers enough for each contact to see. Without them, those may be folded.
-		advice.Lanes = slices.DeleteFunc(lanes, func(h shard.Handover) bool { return posts < liveAbove && h.LaneBits > 2 })
+		advice.Lanes = lanes[:min(len(lanes), 1)] // the widest has all the lanes of the others
 	}
 	if outlined {
 		if advice.Outline = known.Encode(); advice.Outline == nil && all.hotFor.Seconds()*crowd < earlyCrowd {

@@ -75,7 +75,8 @@ func (f *feed) makesPage() bool {
 		return true // a poll costs as much upload as a read
 	}
 	last, lanes, inner := f.newest(), f.expectedLanes(), f.top == f.innerTop
-	if len(lanes) > 0 || inner && last.turnsOver(hot.Tick, f.Verifier.Now()) {
+	// Lanes outlast a term's heat. While the holders' votes come, only they need read those.
+	if len(lanes) > 0 && (f.stalled || !last.isSigned()) || inner && last.turnsOver(hot.Tick, f.Verifier.Now()) {
 		page := f.search(last, lanes)
 		if page.isProven(f.Verifier.Now()) {
 			f.offer(page.Page, f.Verifier.Now())
@@ -108,11 +109,11 @@ func (f *feed) setStream(on bool) {
 // search looks for a page that proves itself. If a whole one comes each tick, the last ones can follow it.
 func (f *feed) search(last *relayPage, lanes []shard.Handover) *relayPage {
 	order := f.commission(f.topic)
-	order.Lanes = lanes
+	order.Lanes, order.LanesAtOnce = lanes, livelyLanes
 	order.Held = last.worthHolding(f.Verifier.Now())
 	// Lanes take over a page of posts in a tick, though the few that are read may not show that.
 	if !f.isLong() && (last.fillsWithin(hot.Tick) || len(order.Lanes) > 0 && last.fillsWithin(leastLife)) {
-		order.Want, order.LanesAtOnce = api.DefaultLimit, livelyLanes
+		order.Want = api.DefaultLimit
 		if f.Endpoint.Strained() && last.fillsWithin(2*hot.Tick/3) {
 			order.LanesAtOnce /= 2
 		}
@@ -143,7 +144,7 @@ func (f *feed) askForLanes() []shard.Handover {
 	ctx, cancel := context.WithTimeout(f.ctx, 2*f.Endpoint.LateRTT())
 	defer cancel()
 	// It names the start of the range, since contacts would count a later time as a new post.
-	errand := wire.Errand{Write: shard.RangeAt(posting.OrderAt(f.Verifier.Now()), shard.LaneDepth).Start}
+	errand := wire.Errand{Write: shard.EpochAt(posting.OrderAt(f.Verifier.Now())).Start}
 	how := overlay.RouteOptions{Class: transport.Search, Note: wire.EncodeNote(errand), Paths: hot.Paths}
 	heard := shard.Covering(f.heard, errand.Write)
 	if f.stalled && len(heard) == 0 {

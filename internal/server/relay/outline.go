@@ -30,7 +30,7 @@ const (
 	// outlineSpan is how far back an outline lists lanes, so that posts which were held up still find theirs.
 	outlineSpan = 90 * time.Second
 	maxOutlines = 64
-	// stragglerTime is how long the rest get once a quorum has answered and is not of one mind.
+	// stragglerTime is how long the rest get once four have answered, unless five are of one mind.
 	stragglerTime = 250 * time.Millisecond
 )
 
@@ -146,15 +146,12 @@ func (r *Relay) fetchOutline(key outlineKey) (o hot.Outline, ok bool) {
 	}
 	round := quorum.Start(ctx, r.Client, routes, quorum.Call(r.Client, method, read))
 	defer round.Close()
+	round.AllSeven = routes != nil
 	var hedgeAt, settleAt time.Time
 	for more := keepersAsked; ; {
 		if !time.Now().Before(hedgeAt) || !round.Waiting() {
 			for ; more > 0 && len(spare) > 0; more, spare = more-1, spare[1:] {
 				round.AskRelay(quorum.Target{Peer: spare[0], Role: wire.AsRelay})
-			}
-			if routes != nil && !hedgeAt.IsZero() {
-				round.AllSeven = true // two replicas may be away
-				round.AskStandbys()
 			}
 			more, hedgeAt = 2, time.Now().Add(2*stragglerTime)
 			round.WakeAt(hedgeAt)
@@ -162,6 +159,7 @@ func (r *Relay) fetchOutline(key outlineKey) (o hot.Outline, ok bool) {
 		if !round.Next() {
 			return o, ok
 		}
+		round.AskStandbys()
 		var all []hot.Outline
 		for _, a := range slices.Concat(round.Answers(), round.Relayed()) {
 			if page := a.Body; !page.MayLack() && page.Floor.Order() <= first {
@@ -172,8 +170,9 @@ func (r *Relay) fetchOutline(key outlineKey) (o hot.Outline, ok bool) {
 			settleAt = time.Now().Add(stragglerTime)
 			round.WakeAt(settleAt)
 		}
-		differs := func(one hot.Outline) bool { return one.Since != o.Since || len(one.Lanes) != len(o.Lanes) }
-		if ok && (!slices.ContainsFunc(all, differs) || !round.Waiting() || !time.Now().Before(settleAt)) {
+		differs := func(one hot.Outline) bool { return one.Since != all[0].Since || len(one.Lanes) != len(all[0].Lanes) }
+		settled := len(all) >= ring.Replicas && !slices.ContainsFunc(all, differs)
+		if ok && (settled || !round.Waiting() || !time.Now().Before(settleAt)) {
 			return o, true
 		}
 	}

@@ -44,7 +44,7 @@ func (k *handoverKeeper) copyChildren(s shard.Shard, h shard.Handover) (all bool
 		return true
 	}
 	// Contacts may still be sending writers to the lanes.
-	inUse := hasLanes(h) && h.Range.Last() >= posting.OrderAt(k.r.Clock.Now().Add(-dropAfter))
+	inUse := h.Lanes() > 0 && h.Range.Last() >= posting.OrderAt(k.r.Clock.Now().Add(-dropAfter))
 	gained := func(records int) {
 		k.r.mu.Lock()
 		defer k.r.mu.Unlock()

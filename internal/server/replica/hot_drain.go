@@ -59,7 +59,8 @@ func (k *handoverKeeper) drain(s shard.Shard) (again time.Duration) {
 	if len(moved) > 0 {
 		k.r.workers.Go(func() {
 			if async.Sleep(k.r.ctx, dropAfter) {
-				k.dropMoved(s, moved)
+				k.noteMoved(moved)
+				_ = k.r.drop(moved) // or else the next pass finds them
 			}
 		})
 	}
@@ -73,27 +74,12 @@ func (k *handoverKeeper) drain(s shard.Shard) (again time.Duration) {
 	return drainRetry
 }
 
-// dropMoved keeps those that a fold has come to count on since they were moved.
-func (k *handoverKeeper) dropMoved(s shard.Shard, moved []reconcile.Item) {
-	k.dropping <- struct{}{}
-	defer func() { <-k.dropping }()
-	held := k.handoversOf(s)
-	closed := k.folds.closedAmong(s, held)
-	moved = slices.DeleteFunc(moved, func(item reconcile.Item) bool {
-		_, id := shard.SplitKey(item.Key[:])
-		return closed.Keeps(held, id.Order())
-	})
-	k.noteMoved(moved)
-	_ = k.r.drop(moved) // or else the next pass finds them
-}
-
 // handedOver returns the newest of a shard's records up to some ID that hand-overs cover. Those come latest end first.
 func (k *handoverKeeper) handedOver(s shard.Shard, by []shard.Handover, high posting.ID, most int) []*posting.Record {
 	if len(by) == 0 || !k.ownsPosition(s) {
 		return nil
 	}
 	var records []*posting.Record
-	closed := k.folds.closedAmong(s, by)
 	_ = k.r.Store.View(func(tx store.Reader) error { // a store that has failed has nothing to move
 		for i, more := 0, true; more && i < len(by) && len(records) < most; i++ {
 			first, last := s.Between(by[i].Range.Start, by[i].Range.Last())
@@ -101,10 +87,7 @@ func (k *handoverKeeper) handedOver(s shard.Shard, by []shard.Handover, high pos
 				continue
 			}
 			last = slices.MinFunc([]posting.ID{last, high}, posting.ID.Compare)
-			descendShard(tx, s, first, last, func(id posting.ID, v shard.Value) bool {
-				if closed.Keeps(by, id.Order()) {
-					return true
-				}
+			descendShard(tx, s, first, last, func(_ posting.ID, v shard.Value) bool {
 				if record, err := posting.Parse(bytes.Clone(v.Record())); err == nil {
 					records = append(records, record)
 				}
@@ -133,7 +116,7 @@ func (k *handoverKeeper) moveAll(s shard.Shard, by []shard.Handover, all []*post
 		if int(record.Sum[1])%ring.Replicas == rank {
 			loads = own
 		}
-		for i, h := range shard.Covering(by, s.OrderOf(record.ID)) {
+		for i, h := range s.Ways(by, record.ID) {
 			// What a record supersedes may have gone by any of several rival hand-overs.
 			if child := s.Child(h, record.ID.Order()); i == 0 || record.Kind != posting.Post {
 				loads[child] = append(loads[child], versions...)
@@ -161,8 +144,6 @@ func (k *handoverKeeper) move(parent, child shard.Shard, records []*posting.Reco
 		for ; n < len(records) && size < moveBytes; n++ {
 			size += len(records[n].Raw)
 		}
-		k.uploading <- struct{}{}
-		<-k.uploading
 		var sent atomic.Int64
 		start := time.Now()
 		if !k.r.Endpoint.AwaitPosting(k.r.ctx, size) || !k.moveBatch(parent, child, records[:n], &sent) {
@@ -199,14 +180,9 @@ func (k *handoverKeeper) moveBatch(parent, child shard.Shard, records []*posting
 			return quorum.Call(k.r.Client, wire.MoveMethod, rest)(ctx, to)
 		})
 	defer round.Close()
-	isOpen := func(a quorum.Answer[wire.Moved]) bool { return a.Body.ClosedFrom == 0 }
 	for round.Next() {
-		if len(quorum.Agreeing(round.Answers(), isOpen)) >= ring.Quorum {
+		if len(quorum.Agreeing(round.Answers(), func(quorum.Answer[wire.Moved]) bool { return true })) >= ring.Quorum {
 			return true
-		}
-		if closed := slices.DeleteFunc(round.Answers(), isOpen); len(closed) >= ring.Quorum {
-			k.folds.noteClosed(child, closed[0].Body.ClosedFrom)
-			break
 		}
 	}
 	return false

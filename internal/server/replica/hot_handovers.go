@@ -2,7 +2,6 @@ package replica
 
 import (
 	"sync/atomic"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
@@ -20,23 +19,18 @@ type handoverKeeper struct {
 	r      *Replica
 	limits shard.Limits
 
-	flaring, tending, draining, folding, undoing *agenda
+	flaring, tending, draining, undoing *agenda
 
-	folds    folds
-	closings closings
-	moved    movedRecords
-	sites    *memo[ring.Position, site]
+	moved movedRecords
+	sites *memo[ring.Position, site]
 	// heat follows the rate of new posts of the homes that were last written to.
 	heat *memo[ring.Position, handover.Heat]
-	// dropping is held while moved records are dropped, and while a fold comes to count on some.
-	// It is a channel, since a wait for a mutex across a sync would stop virtual time.
-	dropping chan struct{}
-	// uploading is held during each step of a fold, and a drain passes it before each batch.
-	uploading chan struct{}
+	// intake has the arrivals at the lanes that were last written to.
+	intake *memo[shard.Shard, handover.Arrivals]
 	// drained says where the next slice of each long drain begins. Only the draining goroutine uses it.
 	drained map[shard.Shard]posting.ID
-	// links holds the pairs of parent and child that have been confirmed, and when.
-	links      *lru.Cache[[2]shard.Shard, time.Duration]
+	// links holds the hand-overs to this peer's shards that have been confirmed, by parent and child.
+	links      *lru.Cache[[2]shard.Shard, link]
 	confirming singleflight.Group
 	// inquiring says that there are offers to ask about.
 	inquiring async.Signal
@@ -48,13 +42,13 @@ type handoverKeeper struct {
 }
 
 func newHandoverKeeper(r *Replica) *handoverKeeper {
-	links, _ := lru.New[[2]shard.Shard, time.Duration](256) // fails only for a size below 1
+	links, _ := lru.New[[2]shard.Shard, link](256) // fails only for a size below 1
 	limits := shard.LimitsOf(r.Rules.SmallShards)
 	return &handoverKeeper{
-		r: r, limits: limits, closings: newClosings(), sites: newSites(), undoing: newAgenda(),
+		r: r, limits: limits, sites: newSites(), undoing: newAgenda(),
 		heat:    newMemo[ring.Position](maxWarmHomes, func() *handover.Heat { return &handover.Heat{Limits: limits} }),
-		flaring: newAgenda(), tending: newAgenda(), draining: newAgenda(), folding: newAgenda(), links: links,
-		folds: newFolds(), dropping: make(chan struct{}, 1), uploading: make(chan struct{}, 1),
+		intake:  newMemo[shard.Shard](maxWarmHomes, func() *handover.Arrivals { return &handover.Arrivals{} }),
+		flaring: newAgenda(), tending: newAgenda(), draining: newAgenda(), links: links,
 		inquiring: async.NewSignal(), offers: handover.NewBook(), drained: map[shard.Shard]posting.ID{},
 	}
 }
@@ -62,9 +56,8 @@ func newHandoverKeeper(r *Replica) *handoverKeeper {
 func (k *handoverKeeper) start() {
 	wire.MoveMethod.Handle(k.r.Endpoint, k.serveMove)
 	wire.EndorseMethod.Handle(k.r.Endpoint, k.serveEndorse)
+	wire.IntakeMethod.Handle(k.r.Endpoint, k.serveIntake)
 	wire.SealedMethod.Handle(k.r.Endpoint, k.serveSealed)
-	wire.FoldMethod.Handle(k.r.Endpoint, k.serveFold)
-	k.r.workers.Go(func() { k.folding.run(k.r.ctx, k.fold) })
 	k.r.workers.Go(func() { k.flaring.run(k.r.ctx, k.flare) })
 	k.r.workers.Go(func() { k.tending.run(k.r.ctx, k.tend) })
 	k.r.workers.Go(func() { k.draining.run(k.r.ctx, k.drain) })
@@ -77,9 +70,7 @@ func (k *handoverKeeper) noteHeld(s shard.Shard, h shard.Handover) {
 	k.r.mu.Lock()
 	k.offers.Forget(s, h)
 	k.r.mu.Unlock()
-	if h.IsClosure() {
-		k.closings.with(s, func(c *closing) { c.closedAt = time.Now() })
-	} else if h.LaneBits > 0 {
+	if h.Width > 0 {
 		k.noteLanes(s, h)
 	}
 	k.tending.add(s, 0)

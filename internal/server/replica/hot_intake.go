@@ -10,52 +10,122 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// linkLasts is how long a confirmation counts. A parent may lose its hand-over, and rechecks need the child to notice.
-const linkLasts = 10 * time.Minute
+const (
+	// linkLasts is how long a confirmation counts. A parent may lose its hand-over, and rechecks need the child to notice.
+	linkLasts = 10 * time.Minute
+	// It counts for posts that are dated up to linkReaches after it, as a lost home's gap does.
+	linkReaches = 30 * time.Second
+	// leastWaitForContacts keeps a quick link from turning to the home because one contact is slow.
+	leastWaitForContacts = 500 * time.Millisecond
+)
 
 var errUnconfirmed = errors.New("no quorum of the parent shard has that hand-over")
 
-// confirm reports whether a quorum of parent has handed records to child, so that readers will look there. The
-// contacts of a hot term know, which spares its home.
+// link is a parent's hand-overs around a child's range, as a quorum gave them at some time.
+type link struct {
+	handovers []shard.Handover
+	at        time.Duration
+	reaches   uint64
+}
+
+// confirm reports whether a quorum of parent hands the records of an order to child, so that readers will look there
+// and deletes will follow. The contacts of a hot term know, which spares its home.
 // For a writer's hint they can say no too, since only they give hints.
-func (k *handoverKeeper) confirm(ctx context.Context, parent, child shard.Shard, hinted bool) bool {
-	link := [2]shard.Shard{parent, child}
-	if at, known := k.links.Peek(link); known && k.r.Clock.Elapsed()-at < linkLasts {
-		return true
+func (k *handoverKeeper) confirm(ctx context.Context, parent, child shard.Shard, order uint64, hinted bool) bool {
+	pair := [2]shard.Shard{parent, child}
+	leadsThere := func(handovers []shard.Handover) bool {
+		return slices.ContainsFunc(handovers, func(h shard.Handover) bool {
+			return parent.Allows(h) && parent.Child(h, order) == child
+		})
 	}
-	h := shard.Handover{Range: child.Range}
-	if parent.LaneBits == 0 {
-		h.LaneBits = child.LaneBits
+	isConfirmed := func() bool {
+		known, ok := k.links.Peek(pair)
+		return ok && k.r.Clock.Elapsed()-known.at < linkLasts && order <= known.reaches && leadsThere(known.handovers)
 	}
-	if !parent.Valid() || !parent.Allows(h) || !slices.Contains(parent.Children(h), child) {
+	if !parent.Valid() || !child.Valid() || child.IsHome() || parent.Home != child.Home {
 		return false
 	}
-	_, err, _ := k.confirming.Do(fmt.Sprint(link), func() (any, error) {
-		if h.LaneBits > 0 {
-			if borneOut, denied := k.noticed(ctx, parent, h); borneOut {
-				return k.links.Add(link, k.r.Clock.Elapsed()), nil
-			} else if denied && hinted {
-				return nil, errUnconfirmed
+	// A request that was under way may have been for another width.
+	for asked := false; !isConfirmed(); {
+		if asked || ctx.Err() != nil {
+			return false
+		}
+		_, _, _ = k.confirming.Do(fmt.Sprint(pair), func() (any, error) {
+			asked = true
+			if shown := k.handoversTo(ctx, parent, child, hinted, leadsThere); leadsThere(shown) {
+				k.links.Add(pair, link{shown, k.r.Clock.Elapsed(), max(order, posting.OrderAt(k.r.Clock.Now().Add(linkReaches)))})
 			}
-		}
-		shows := func(p wire.Page) bool { return slices.Contains(p.Handovers, h) }
-		// A quorum without it settles the matter too, or a false hint would wait out every silent replica.
-		pages := k.r.Survey(ctx, parent, h.Range.Start, h.Range.Start, controlClass, func(pages []wire.Page) bool {
-			shown := quorum.Count(pages, shows)
-			return max(shown, len(pages)-shown) >= ring.Quorum
+			return nil, nil
 		})
-		if quorum.Count(pages, shows) < ring.Quorum {
-			return nil, errUnconfirmed
+	}
+	return true
+}
+
+// handoversTo returns those around a child's range that a quorum of its parent has, until they are enough.
+func (k *handoverKeeper) handoversTo(
+	ctx context.Context, parent, child shard.Shard, hinted bool, enough func([]shard.Handover) bool,
+) []shard.Handover {
+	if child.IsLane() && child.LaneBits == 0 {
+		if named, denied := k.noticed(ctx, parent, child.Range, enough); enough(named) || denied && hinted {
+			return named
 		}
-		return k.links.Add(link, k.r.Clock.Elapsed()), nil
+	}
+	var shown [][]shard.Handover
+	k.r.Survey(ctx, parent, child.Range.Start, child.Range.Start, controlClass, func(pages []wire.Page) bool {
+		shown = handoversOn(pages)
+		// A quorum without it settles the matter too, or a false hint would wait out every silent replica.
+		return enough(ofQuorum(shown)) || len(shown)-quorum.Count(shown, enough) >= ring.Quorum
 	})
-	return err == nil
+	return ofQuorum(shown)
+}
+
+// noticed asks a home's contacts for its widths in an epoch. Either verdict takes a quorum of them, or our own board.
+func (k *handoverKeeper) noticed(
+	ctx context.Context, home shard.Shard, epoch shard.Range, enough func([]shard.Handover) bool,
+) (widths []shard.Handover, denied bool) {
+	if widths = shard.Covering(k.r.Notices.Lanes(home.Home), epoch.Start); enough(widths) {
+		return widths, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, max(2*k.r.Endpoint.LateRTT(), leastWaitForContacts))
+	defer cancel()
+	how := overlay.RouteOptions{Class: controlClass, Paths: ring.Replicas}
+	how.Note = wire.EncodeNote(wire.Errand{Write: epoch.Start})
+	var named [][]shard.Handover
+	for route := range k.r.Overlay.Route(ctx, home.Home, how) {
+		if lanes := shard.Covering(wire.DecodeNote[wire.Advice](route.Note).Lanes, epoch.Start); len(lanes) > 0 {
+			named = append(named, lanes)
+		}
+		if widths = ofQuorum(named); enough(widths) {
+			return widths, false
+		}
+	}
+	return nil, len(named) >= ring.Quorum && !slices.ContainsFunc(named, enough)
+}
+
+func handoversOn(pages []wire.Page) (lists [][]shard.Handover) {
+	for _, page := range pages {
+		lists = append(lists, page.Handovers)
+	}
+	return lists
+}
+
+// ofQuorum returns the hand-overs that are in a quorum of some lists.
+func ofQuorum(lists [][]shard.Handover) (agreed []shard.Handover) {
+	for _, h := range slices.Concat(lists...) {
+		has := func(list []shard.Handover) bool { return slices.Contains(list, h) }
+		if !has(agreed) && quorum.Count(lists, has) >= ring.Quorum {
+			agreed = append(agreed, h)
+		}
+	}
+	return agreed
 }
 
 func (k *handoverKeeper) serveMove(
@@ -63,13 +133,12 @@ func (k *handoverKeeper) serveMove(
 ) (wire.Reply[wire.Moved], error) {
 	move, at := &request.Body, request.Body.Shard.Position()
 	var moved wire.Moved
-	// A lane in doubt may be closed. Told so, the home would keep the records even after that doubt.
-	if role := k.r.RoleAt(at); !role.Writes || move.Shard.IsLane() && k.r.mayBeClosed(move.Shard, role) {
+	if role := k.r.RoleAt(at); !role.Writes {
 		return reply(role, request.Named, false, moved), nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
 	defer cancel()
-	if len(move.Offer) > moveBytes/64 || !k.confirm(ctx, move.Parent, move.Shard, false) {
+	if len(move.Offer) > moveBytes/64 || !k.confirm(ctx, move.Parent, move.Shard, move.FirstOrder(), false) {
 		return wire.Reply[wire.Moved]{}, errUnconfirmed
 	}
 	err := k.r.Store.View(func(tx store.Reader) error {
@@ -78,9 +147,6 @@ func (k *handoverKeeper) serveMove(
 	})
 	if err == nil && len(move.Records) > 0 {
 		err = k.takeMoved(ctx, from.ID, move)
-	}
-	if closed := k.r.savesBelow(move.Shard); err == nil && move.Reaches(closed) {
-		moved = wire.Moved{ClosedFrom: closed}
 	}
 	role := k.r.RoleAt(at)
 	return reply(role, request.Named, role.Writes, moved), cmp.Or(err, k.r.checkStore())

@@ -33,36 +33,34 @@ func TestOnlyATermAboveItsRateIsSpread(t *testing.T) {
 }
 
 func TestPostsDatedInWholeSecondsDoNotCallForEverMoreLanes(t *testing.T) {
-	const perSecond = 170
+	const perSecond, look = 170, 8_000_000
 	rng, home := rand.New(rand.NewPCG(1, 2)), shard.Word("goal").Shard
-	for _, span := range []uint64{handover.ShortLook, handover.LongLook} {
-		for _, bits := range []uint8{4, 6} {
-			lanes := shard.Handover{Range: shard.RangeAt(0, shard.LaneDepth), LaneBits: bits}
-			for last := uint64(handover.LongLook); last < lanes.Range.Last(); last += 100_000 {
-				rate, _ := sampleRate(slowLanes, bits, rng, func(lane int) (rate float64, _ bool) {
-					for second := last / 1e6 * 1e6; second > last-span; second -= 1e6 {
-						if int(home.Child(lanes, second).Lane) == lane {
-							rate += perSecond / (float64(span) / 1e6)
-						}
+	for _, width := range []uint8{16, 64} {
+		lanes := shard.Lanes(0, width)
+		for last := uint64(2 * look); last < lanes.Range.Last(); last += 100_000 {
+			rate, _ := sampleRate(slowLanes, width, rng, func(lane int) (rate float64, _ bool) {
+				for second := last / 1e6 * 1e6; second > last-look; second -= 1e6 {
+					if int(home.Child(lanes, second).Lane) == 1+lane {
+						rate += perSecond / (look / 1e6)
 					}
-					return rate, true
-				})
-				if rate > slowLanes.LanesRate(bits) {
-					t.Fatalf("%d lanes take %d posts a second for %.0f", 1<<bits, perSecond, rate)
 				}
+				return rate, true
+			})
+			if rate > slowLanes.LanesRate(width) {
+				t.Fatalf("%d lanes take %d posts a second for %.0f", width, perSecond, rate)
 			}
 		}
 	}
 }
 
 func TestLanesThatAreAllTooBusyCallForMore(t *testing.T) {
-	for bits := uint8(1); bits < shard.MaxLaneBits; bits++ {
+	for width := uint8(1); width < shard.MaxWidth; width++ {
 		var asked atomic.Int32
 		// Only the first two that are asked find the time to answer.
 		busy := func(int) (float64, bool) { return 100, asked.Add(1) <= 2 }
-		rate, ok := sampleRate(slowLanes, bits, rand.New(rand.NewPCG(1, 2)), busy)
-		if !ok || rate != float64(int(100)<<bits) {
-			t.Errorf("%d lanes of 100 posts a second make %.0f", 1<<bits, rate)
+		rate, ok := sampleRate(slowLanes, width, rand.New(rand.NewPCG(1, 2)), busy)
+		if !ok || rate != 100*float64(width) {
+			t.Errorf("%d lanes of 100 posts a second make %.0f", width, rate)
 		}
 	}
 }

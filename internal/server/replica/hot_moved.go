@@ -113,7 +113,7 @@ func (s summarised) Ascend(from, to reconcile.Key, f func(reconcile.Item) bool) 
 //
 // A peer that comes back with an old copy has a whole range of records that we have moved and forgotten. Fetched again,
 // they would go round the holders faster than those drain them. With a whole lease from after the comparison began
-// we have had every saved one. No range of lanes is passed by: once folded, the home answers for it.
+// we have had every saved one.
 func (k *handoverKeeper) drainedThrough(key shard.Key, began time.Time) (last shard.Key, drained bool) {
 	parent, last, drained := k.drainedBy(key)
 	return last, drained && k.mayPassBy(parent, began)
@@ -153,7 +153,7 @@ func (k *handoverKeeper) drainedBy(key shard.Key) (parent shard.Shard, last shar
 			parent = v.Shard(at)
 			low, high := parent.Between(h.Range.Start, h.Range.Last())
 			last = shard.KeyAt(at, slices.MinFunc([]posting.ID{high, shard.Top()}, posting.ID.Compare))
-			drained = h.LaneBits == 0 && low.Compare(id) <= 0 && id.Compare(high) <= 0
+			drained = !h.IsClosure() && low.Compare(id) <= 0 && id.Compare(high) <= 0
 			return !drained && id.Compare(high) <= 0
 		})
 		return nil

@@ -117,7 +117,7 @@ func (k *handoverKeeper) holds(s shard.Shard, h shard.Handover) bool {
 
 // callsFor reports whether our own records or traffic bear out a new hand-over.
 func (k *handoverKeeper) callsFor(s shard.Shard, h shard.Handover, in *stretch) bool {
-	if h.LaneBits > 0 {
+	if h.Width > 0 {
 		return k.callsForLanes(s, h)
 	}
 	c, err := k.contentsOf(s)

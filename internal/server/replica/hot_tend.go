@@ -50,11 +50,5 @@ func (k *handoverKeeper) tend(s shard.Shard) (again time.Duration) {
 	if len(k.handedOver(s, c.Handovers, shard.Top(), 1)) > 0 {
 		k.draining.add(s, drainPause(st.rank))
 	}
-	if slices.ContainsFunc(c.Handovers, hasLanes) {
-		k.folding.add(s, foldEvery)
-	}
-	if st.rank >= ring.Replicas {
-		return 0
-	}
-	return k.watchLanes(s, c.Handovers)
+	return k.watchLanes(s, c.Handovers, st.rank < ring.Replicas)
 }

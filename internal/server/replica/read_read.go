@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
@@ -34,9 +33,7 @@ func (r *Replica) serveRead(ctx context.Context, from peerid.Peer, request wire.
 	}
 	read.Brief = read.Brief || read.Spare && (r.Endpoint.ShortItself() || r.Endpoint.Pressed(upload.Pages))
 	mayLack := r.handovers.mayLack(read.Shard)
-	folded := r.handovers.folds.foldedOf(read.Shard, r.Clock.Now()) // before the scan, which must see what was copied
 	page, err := r.scanner.page(ctx, read, matcher, r.Clock.Now)
-	page.Folded = slices.DeleteFunc(folded, func(f wire.Folded) bool { return !slices.Contains(page.Handovers, f.Lanes) })
 	page.AgeMS, page.Partial, page.Gap = uint32(role.Age.Milliseconds()), role.Partial, role.gapIn(read.Shard)
 	if mayLack || !role.Current || r.awaitsMigration(read, matcher, &page) {
 		page.Partial, page.Gap = true, wire.Gap{}

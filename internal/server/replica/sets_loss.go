@@ -108,11 +108,6 @@ func (role Role) ownGapIn(s shard.Shard) wire.Gap {
 	return role.Gap
 }
 
-// mayBeClosed reports whether a lane may have lost a closure on which its home still relies.
-func (r *Replica) mayBeClosed(lane shard.Shard, role Role) bool {
-	return role.Partial || r.Clock.Now().Sub(time.Unix(role.ownGapIn(lane).Until, 0)) < foldLasts
-}
-
 // lostUntil returns the date of the latest loss that nobody has accepted, where the peer is a replica.
 func (t *table) lostUntil() (until int64) {
 	for i := range t.stretches {

@@ -6,13 +6,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/store"
-	"github.com/murmur-search/murmur/internal/net/transport"
-	"github.com/murmur-search/murmur/internal/proto/quorum"
-	"github.com/murmur-search/murmur/internal/proto/wire"
 	"github.com/murmur-search/murmur/internal/server/sieve"
 )
 
@@ -50,7 +46,7 @@ func (r *Replica) refile(entries []shard.Entry) error {
 func (r *Replica) refileLostChildren(children map[shard.Shard]posting.ID) (lost spans) {
 	for child, sample := range children {
 		home := shard.Shard{Home: child.Home}
-		if r.leadsTo(r.ctx, home, child, sample) || r.ctx.Err() != nil {
+		if leads, _ := r.leadsTo(r.ctx, home, child, sample); leads || r.ctx.Err() != nil {
 			continue
 		}
 		delete(children, child)
@@ -97,25 +93,4 @@ func (r *Replica) children() map[shard.Shard]posting.ID {
 		return nil
 	})
 	return found
-}
-
-// leadsTo reports whether quorums send a reader who looks for an ID from one shard on to another.
-func (r *Replica) leadsTo(ctx context.Context, from, to shard.Shard, id posting.ID) bool {
-	if from == to {
-		return true
-	}
-	order := from.OrderOf(id)
-	var next []shard.Handover
-	r.Survey(ctx, from, order, order, transport.Repair, func(pages []wire.Page) bool {
-		for _, page := range pages {
-			for _, h := range shard.Covering(page.Handovers, order) {
-				shown := quorum.Count(pages, func(p wire.Page) bool { return slices.Contains(p.Handovers, h) })
-				if shown >= ring.Quorum && from.Allows(h) && !h.IsClosure() && !slices.Contains(next, h) {
-					next = append(next, h)
-				}
-			}
-		}
-		return len(next) > 0
-	})
-	return slices.ContainsFunc(next, func(h shard.Handover) bool { return r.leadsTo(ctx, from.Child(h, order), to, id) })
 }

@@ -7,13 +7,10 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/async"
-	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/net/transport"
-	"github.com/murmur-search/murmur/internal/proto/quorum"
 	"github.com/murmur-search/murmur/internal/proto/reconcile"
-	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // sparePasses is how often one sweep asks for the result of a comparison. The next sweep starts afresh.
@@ -53,16 +50,7 @@ func (s *sweeper) dropSpare(unused span, shards []shard.Shard) error {
 
 // dropHandedOver drops the records that a shard's replicas lack because they have since moved them, once a quorum of the child has them.
 func (s *sweeper) dropHandedOver(parent shard.Shard) error {
-	pages := s.Survey(s.ctx, parent, 0, math.MaxUint64, transport.Repair, nil)
-	var agreed []shard.Handover
-	for _, page := range pages {
-		for _, h := range page.Handovers {
-			shows := func(p wire.Page) bool { return slices.Contains(p.Handovers, h) }
-			if !slices.Contains(agreed, h) && quorum.Count(pages, shows) >= ring.Quorum {
-				agreed = append(agreed, h)
-			}
-		}
-	}
+	agreed := ofQuorum(handoversOn(s.Survey(s.ctx, parent, 0, math.MaxUint64, transport.Repair, nil)))
 	slices.SortFunc(agreed, func(a, b shard.Handover) int { return cmp.Compare(b.Range.Last(), a.Range.Last()) })
 	for at := parent.Position(); ; {
 		records := s.handovers.handedOver(parent, agreed, shard.Top(), drainSlice)

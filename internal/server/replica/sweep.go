@@ -6,7 +6,9 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/lease"
 	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/proto/reconcile"
 )
@@ -31,11 +33,12 @@ type sweeper struct {
 	retired bool
 	// refused is where the last sweep had entries that the replicas lack, and have not taken.
 	refused spans
+	orphans
 }
 
 func (r *Replica) sweepRegularly() {
 	r.surveyStore()
-	s := sweeper{Replica: r}
+	s := sweeper{Replica: r, orphans: orphans{map[shard.Shard]bool{}, make(chan struct{}, 1)}}
 	for pause := time.Minute; async.Sleep(r.ctx, pause+time.Duration(r.Rand.Int64N(int64(pause/2)))); pause = sweepEvery {
 		if err := s.sweep(); err != nil {
 			r.Log.Warn("cannot tidy the store", "error", err)
@@ -43,14 +46,14 @@ func (r *Replica) sweepRegularly() {
 	}
 }
 
-// surveyStore rebuilds what is kept only in memory: the sample of terms, and the folds.
+// surveyStore rebuilds what is kept only in memory: the sample of terms, and the watch on lanes.
 func (r *Replica) surveyStore() {
 	stride, seen := r.Store.Count(store.Postings)/sampleSize+1, 0
 	_ = r.Store.View(func(tx store.Reader) error { // both only save time
 		tx.Ascend(store.Postings, nil, nil, func(k, v []byte) bool {
 			at, id := shard.SplitKey(k)
-			if h, ok := shard.HandoverOf(id); ok && hasLanes(h) {
-				r.handovers.folding.add(shard.Shard{Home: at}, foldEvery)
+			if h, ok := shard.HandoverOf(id); ok && h.Width > 0 {
+				r.handovers.tending.add(shard.Shard{Home: at}, lease.Term)
 			}
 			if seen++; seen%stride == 0 {
 				if e, err := shard.Decode(k, v); err == nil && e.PostTerms() != nil {
@@ -78,6 +81,7 @@ func (s *sweeper) sweep() error {
 
 	var lapsed []reconcile.Item
 	var spare []shard.Shard
+	children := map[shard.Shard]posting.ID{}
 	err := s.Store.View(func(tx store.Reader) error {
 		var current ring.Position
 		sizes := map[shard.Shard]int{} // of those at the current position
@@ -89,7 +93,9 @@ func (s *sweeper) sweep() error {
 				clear(sizes)
 			}
 			_, isHandover := shard.HandoverOf(id)
-			sizes[in]++
+			if sizes[in]++; sizes[in] == 1 && !in.IsHome() && !isHandover {
+				children[in] = id
+			}
 			switch size := sizes[in]; {
 			case !kept.overlaps(span{Lo: at, Hi: at}):
 				if size == 1 {
@@ -109,6 +115,7 @@ func (s *sweeper) sweep() error {
 	if err != nil {
 		return err
 	}
+	s.checkChildren(children)
 	for batch := range slices.Chunk(lapsed, dropBatch) {
 		if err := s.drop(batch); err != nil {
 			return err

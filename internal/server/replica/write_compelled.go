@@ -68,7 +68,7 @@ func (r *Replica) writeMatter(w *wire.Write) (m matter[wire.Written], ok bool) {
 	}
 	m.Matter = summons.Matter{At: w.Shard.Position(), Record: wire.RefOf(record.ID, record.Sum), Compelling: summons.Grant}
 	m.weigh = func(written *wire.Written, _ peerid.ID) summons.Service {
-		if written.Outcome == wire.Stored || w.Shard.IsLane() && written.IsClosed() {
+		if written.Outcome == wire.Stored {
 			return summons.Grant
 		}
 		if w.CutoffAmong(written.Others, record, r.Verifier) != nil {
@@ -95,9 +95,6 @@ func offerMatter(offer *wire.Offer) (m matter[wire.Written], ok bool) {
 	}
 	m.Matter = summons.Matter{At: offer.Shard.Position(), Record: offer.Record, Compelling: summons.Progress}
 	m.weigh = func(written *wire.Written, _ peerid.ID) summons.Service {
-		if offer.Shard.IsLane() && written.IsClosed() {
-			return summons.Grant
-		}
 		return map[wire.Outcome]summons.Service{wire.Stored: summons.Grant, wire.Wanted: summons.Progress}[written.Outcome]
 	}
 	return m, true

@@ -206,8 +206,11 @@ func (g *gate) needsLoan(ctx context.Context, l *loan) bool {
 	looking.Go(func() { saved, sure = g.r.Courier.IsSaved(ctx, shard.Shard{Home: lacking}, record) })
 	// Anybody can read the posts that lack late terms, and could take their slots and deliver nothing.
 	in := *cmp.Or(l.Child, &author)
-	mayAsk := !slices.ContainsFunc(shard.LateTermsOf(record), isNamed) || l.isAskedByFellow() ||
-		g.r.leadsTo(ctx, author, in, record.ID) && g.isMemberAt(ctx, in.Position(), l.asker.ID)
+	mayAsk := !slices.ContainsFunc(shard.LateTermsOf(record), isNamed) || l.isAskedByFellow()
+	if !mayAsk {
+		leads, _ := g.r.leadsTo(ctx, author, in, record.ID)
+		mayAsk = leads && g.isMemberAt(ctx, in.Position(), l.asker.ID)
+	}
 	stands := mayAsk && g.stillStands(ctx, author, record)
 	looking.Wait()
 	return stands && sure && !saved

@@ -94,7 +94,7 @@ func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, record wire.Re
 	rank := rankOf(record, r.recent(posting.FirstAt(record.Order())), r.Clock.Now())
 	hasRoom := summons.Summoned(ctx) || r.Endpoint.StoresRank(rank)
 	// The record is taken even if there is no room for the answer, or a fellow would have to send it.
-	answer, err := r.underLease(ctx, s, record, named, run)
+	answer, err := r.underLease(ctx, s, named, run)
 	if !hasRoom {
 		return wire.Reply[wire.Written]{}, transport.ErrSilent // a refusal would cost as much as an acknowledgement
 	}
@@ -102,7 +102,7 @@ func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, record wire.Re
 }
 
 func (r *Replica) underLease(
-	ctx context.Context, s shard.Shard, record wire.Ref, named lease.Name,
+	ctx context.Context, s shard.Shard, named lease.Name,
 	run func(context.Context) (wire.Written, error),
 ) (wire.Reply[wire.Written], error) {
 	at := s.Position()
@@ -115,7 +115,7 @@ func (r *Replica) underLease(
 	defer cancel()
 	written, err := run(ctx)
 	if err == nil {
-		written, err = r.unlessClosed(s, record.Order(), written), r.checkStore()
+		err = r.checkStore()
 	}
 	// The role is checked again after the sync: the set may have been retired meanwhile.
 	after := r.roleFor(ctx, at)
@@ -130,7 +130,7 @@ func (r *Replica) consider(ctx context.Context, s shard.Shard, order uint64, hin
 	if covering := r.handoversAt(s, order); len(covering) > 0 && !insists {
 		return wire.Written{Outcome: wire.Redirected, Handovers: covering}
 	}
-	if hinted && !r.handovers.confirm(ctx, shard.Shard{Home: s.Home}, s, true) {
+	if hinted && !r.handovers.confirm(ctx, shard.Shard{Home: s.Home}, s, order, true) {
 		return wire.Written{Outcome: wire.Unconfirmed}
 	}
 	if store.Peek(r.Store, held) {

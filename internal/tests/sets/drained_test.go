@@ -70,11 +70,12 @@ func recordsAtHome(p *Peer, word string) (records int) {
 	return records
 }
 
-// flare saves a burst of posts that gets the word lanes, early in one range of them.
+// flare saves a burst of posts that gets the word lanes, well before the end of their epoch.
 func flare(w *World, writer *Peer, meanwhile func()) []api.Receipt {
 	w.Save(writer, api.Draft{Text: "hello"})
-	next := shard.RangeAt(posting.OrderAt(time.Now()), shard.LaneDepth).Last() + 1
-	time.Sleep(time.Until(posting.FirstAt(next).Time()) + time.Second)
+	if left := time.Until(posting.FirstAt(shard.EpochAt(posting.OrderAt(time.Now())).Last()).Time()); left < time.Minute {
+		time.Sleep(left + time.Second)
+	}
 	meanwhile()
 	return burst(w, writer, 60, time.Millisecond, func(i int) api.Draft { return api.Draft{Text: "flare" + MarksFor(i)} })
 }

@@ -20,7 +20,7 @@ import (
 
 // testdata/make-lanes made these folders. Before 4fead28f, hand-overs had no seals and lanes were never folded.
 func TestEachReleasesHandoversOpenWholeAndPassToNewcomers(t *testing.T) {
-	for _, release := range []string{"8135c49", "e1afeaa", "4aacf34", "4fead28f", "4fead28f-folded"} {
+	for _, release := range []string{"8135c49", "e1afeaa", "4aacf34", "4fead28f", "4fead28f-folded", "4df89760-folded"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()

@@ -15,7 +15,7 @@ And closed lanes can only be replaced by more lanes, but there are no more than 
 **Fix.** Only unflagged replicas close a lane, and [there are none elsewhere](../../../docs/design/cuts.md) while a set can save writes. So a flagged replica saves in a lane if its set has been able to since before the lane could be opened.
 And 256 lanes are not folded until their range has ended.
 
-**Considered.** Asking the home whether the lane is folded, which [two liars and a restart defeat](../../decisions/folding-lanes.md). Letting fewer lanes follow the 256, which peers of earlier releases would never write to.
+**Considered.** Asking the home whether the lane is folded, which [two liars and a restart defeat](../../replaced/folding-lanes.md). Letting fewer lanes follow the 256, which peers of earlier releases would never write to.
 
 **Cost.** If a term with 256 lanes falls silent, its readers ask all of them for up to 81 s longer.
 

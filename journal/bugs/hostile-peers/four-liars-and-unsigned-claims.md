@@ -6,13 +6,22 @@
 
 **Cause.** A post or a tombstone proves itself, so one honest page is enough. These three are bare claims. A page has no seal for its hand-overs, so one honest holder beside four liars looks like one inventor beside four honest holders.
 
-**Partly fixed.** A hand-over that just four pages lack now keeps the read waiting for a fifth. If none comes, it is followed when three pages show it, or when two do and such hand-overs lead to four shards at most.
+**Fixed for four.**
+
+- Folds [are gone](../../decisions/lanes-that-last.md).
+- An outline takes five holders that agree, or all of four if no more answer in time. The same holds among its keepers and among a reader's contacts. One honest answer thus beats four lies. The price is that one liar among five can withhold an outline, as one backdated post always could.
+- A hand-over that under three pages show and under five lack is settled by its child, since a true one has signed records. The reader tries the oldest and the newest that each page claims, while it waits for a fifth page.
+  It does so page by page: a liar could otherwise put two inventions around an honest holder's true ones.
+
+The rule before that waited for a fifth page, and then followed what two pages showed if it led to four shards at most. The new one has no such limit.
 
 **What failed.**
 
 - Following a hand-over on one page's word (b1fab174). The storm's inventors are among the holders of 6% of its shards, and whenever only four others had answered, their readers spent two more round trips in empty children. In one seed they were 6 of the 30 slowest searches.
 - Discrediting a page that lacks posts which the others list was only reasoned. Four liars can list a post that they have just signed.
 
-**Not tried.** Seals in pages, and five claims for a fold or an outline. A seal's signers leave in time, and five claims would end folds and outlines while three holders are away. Children that follow from the term and the time would need no claim at all.
+**Not tried.** Seals in pages. They take 288 bytes each, and their signers leave in time, so a reader could not tell an old seal from an inventor's spare keys.
 
-**Tests.** `TestFourLiarsHideNoHandover` passes. `TestKnownBugFourLiarsHideHandoversFromFewHonestHolders`, `TestKnownBugFourReplicasFeignAFold` and `TestKnownBugFourReplicasFeignAnOutline` show the rest.
+**Left.** Five liars, which are among the holders of six shards in a million if 5% of the members are hostile. To look behind what five deny would cost a round in every shard that has one inventor.
+
+**Tests.** `TestFourLiarsHideNoHandover`, `TestFourReplicasHideNoLanes`, `TestFourReplicasFeignNoOutline` and `TestAnInventorBesideTwoSleepersFlagsNoSearch`. `TestKnownBugFiveLiarsHideAHandover` shows the rest.

@@ -13,10 +13,6 @@ import (
 // A replica saves a post and restarts before anyone has polled it, so only a comparison can spread the post.
 func TestRepairSkipsNoRangeThatAShardAnswersFor(t *testing.T) {
 	for name, prepare := range map[string]func(*world, posting.ID) shard.Shard{
-		"folded": func(w *world, id posting.ID) shard.Shard {
-			w.plantLanes(id.Time().Add(-time.Second), []spell{{2, 10, 20 * time.Millisecond}})
-			return wordShard()
-		},
 		"handed over by a false home": func(w *world, id posting.ID) shard.Shard {
 			child, falseHome := w.plantChild(wordShard(), id, shard.People)
 			w.plantHandover(falseHome, id, 1)
@@ -29,7 +25,7 @@ func TestRepairSkipsNoRangeThatAShardAnswersFor(t *testing.T) {
 				post := must(w.signerOf(w.writer).Post(time.Now(), word))
 				s := prepare(w, post.ID)
 				w.start()
-				time.Sleep(foldedIn)
+				time.Sleep(cooledIn)
 				saved, holders := shard.Entry{Shard: s, Record: post}, w.holdersOf(s)
 				w.plant(holders[:1], saved)
 				w.restart(holders[0])
@@ -48,7 +44,7 @@ func TestRepairSkipsNoRangeThatAShardAnswersFor(t *testing.T) {
 func TestRepairSkipsNoHandedOverRangeBeforeALeaseVouchesForIt(t *testing.T) {
 	simulate(t, 20, func(w *world) {
 		post := must(w.signerOf(w.writer).Post(time.Now().Add(-time.Hour), word))
-		w.plantHandover(wordShard(), post.ID, shard.LaneDepth)
+		w.plantHandover(wordShard(), post.ID, 38)
 		w.start()
 		saved, three := append(w.publish(1), post.ID.String()), w.replicas(wordShard())[:3]
 		w.plant(three, shard.Entry{Shard: wordShard(), Record: post})

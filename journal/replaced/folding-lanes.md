@@ -1,3 +1,5 @@
+Replaced by [lanes that last](../decisions/lanes-that-last.md).
+
 # Folding silent lanes
 
 **Problem.** All three runs of 100,000 peers failed their audits on the commonest words. The traffic had stopped, and the first searches for "the" were flagged and lacked saved posts.
@@ -27,7 +29,7 @@ To know that 64 shards have nothing new, somebody must ask them all every few se
 | **Close from a common cut. Holders copy what lies above, and lanes keep it** | Taken. |
 
 Only the closure has to be replicated, and it is a hand-over, so seals and repair carry it as they are. What a holder has copied is its own knowledge, which a reader weighs like its page.
-So the three sealed facts that [we once estimated](shard-size.md#silent-lanes-and-bursts) are one.
+So the three sealed facts that [we once estimated](../decisions/shard-size.md#silent-lanes-and-bursts) are one.
 
 - A lane stores a record and only then looks for a closure, so no acknowledgement can pass one. That also lets a tombstone erase its post there.
 - Only the part above the cut closes. When sleepers wake, their backlog still goes to the lanes.

@@ -13,9 +13,9 @@ import (
 
 type drainCall = call[wire.Request[wire.Move], wire.Reply[wire.Moved]]
 
-// A home took posts for half a range before a flare gave that to lanes, and is still draining them when the term cools.
-// Later a reader hears two liars and one honest replica, which must have all that it says it has folded.
-func TestAFoldDuringADrainHidesNoPost(t *testing.T) {
+// A home took posts for half a minute before a flare gave that to lanes, and is still draining them when the term
+// cools. Later a reader hears two liars and one honest replica.
+func TestADrainIntoLanesHidesNoPost(t *testing.T) {
 	const earlier, flare, pages = 1500, 160, 15
 	for name, stall := range map[string]time.Duration{"quick lanes": 0, "slow lanes": 3 * time.Second} {
 		t.Run(name, func(t *testing.T) {
@@ -37,10 +37,10 @@ func TestAFoldDuringADrainHidesNoPost(t *testing.T) {
 					}
 					return reply, err
 				})})
-				w.corrupt(holders[:2], claimFolds())
+				w.corrupt(holders[:2], hideRecordsAtHome())
 				w.start()
 				w.burst(w.members, flare, 3*time.Millisecond)
-				time.Sleep(12 * time.Minute) // until then contacts name the lanes
+				time.Sleep(cooledIn)
 
 				w.net.Cut(addresses(w.reader), addresses(holders[ring.Quorum:]...))
 				found, partial := w.pages(w.reader, word, pages)

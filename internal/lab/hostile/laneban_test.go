@@ -22,9 +22,9 @@ func TestASilentHomeConvictsNoHonestReplicaOfALane(t *testing.T) {
 		around := w.from(wordShard().Position())
 		at, lane := time.Now(), shard.Shard{}
 		for !lane.IsLane() || w.replicas(lane)[0] != around[3] {
-			at = at.Add(-time.Minute)
+			at = at.Add(-5 * time.Minute)
 			order := posting.OrderAt(at)
-			lane = wordShard().Child(shard.Handover{Range: shard.RangeAt(order, shard.LaneDepth), LaneBits: 2}, order)
+			lane = wordShard().Child(shard.Lanes(order, 4), order)
 		}
 		var admitted atomic.Pointer[wire.Write]
 		keepWrite := func(c writeCall) (wire.Reply[wire.Written], error) {

@@ -10,16 +10,16 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// A word falls silent with 64 lanes and 16 rivals. Until the fold, each vote has a holder read as many lanes as its
+// A word falls silent with 32 lanes, after 16. Each vote has a holder read as many lanes as its
 // upload allows. Some time later a crowd comes at once.
-func TestAHomeFoldsWhileItDrainsVotesAndServesReaders(t *testing.T) {
+func TestAHomeDrainsVotesAndServesReadersBesideSilentLanes(t *testing.T) {
 	simulate(t, 2*relayNetwork, func(w *world) {
 		w.rules.SmallShards = false
 		crowd, holders := w.addCrowd(60), w.holdersOf(wordShard())
 		sleepInto(32 * time.Second)
-		saved := w.plantLanes(time.Now(), []spell{{6, 1000, 3 * time.Millisecond}})
-		w.plantLanes(time.Now().Add(-30*time.Second), []spell{{4, 100, 6 * time.Millisecond}})
-		old := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(-1000*time.Hour)), shard.LaneDepth-4)}
+		saved := w.plantLanes(time.Now(), []spell{{32, 1000, 3 * time.Millisecond}})
+		w.plantLanes(time.Now().Add(-30*time.Second), []spell{{16, 100, 6 * time.Millisecond}})
+		old := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(-1000*time.Hour)), shard.EpochDepth)}
 		entries := []shard.Entry{{Shard: wordShard(), Handover: old}}
 		for i := range uint64(4000) {
 			post := must(w.signerOf(w.writer).Post(posting.FirstAt(old.Range.Start+i).Time(), word))
@@ -33,7 +33,7 @@ func TestAHomeFoldsWhileItDrainsVotesAndServesReaders(t *testing.T) {
 		vote := page
 		vote.Role, vote.Brief = wire.AsRelay, true
 		const pause = 10 * time.Millisecond
-		paced(int((foldedIn-due)/pause), pause, func(i int) {
+		paced(int((cooledIn-due)/pause), pause, func(i int) {
 			by, of := crowd[i%len(crowd)].Client().Endpoint, holders[i%len(holders)].peer()
 			// Only the asking matters.
 			_, _ = wire.ReadMethod.Call(w.ctx, by, of, wire.Request[wire.Read]{Body: page})

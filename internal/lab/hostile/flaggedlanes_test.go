@@ -8,7 +8,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
 )
@@ -69,20 +68,18 @@ func TestFlaggedLanesSaveAHotTermsPosts(t *testing.T) {
 	})
 }
 
-// No hand-over can take the place of one with the most lanes.
 func TestATermWithTheMostLanesFallsSilentAndFlaresAgain(t *testing.T) {
 	simulate(t, relayNetwork, func(w *world) {
 		crowd := w.addWritersBeyondAHome()
 		sleepInto(0)
-		w.plantLanes(time.Now(), []spell{{shard.MaxLaneBits, 1, 0}})
+		w.plantLanes(time.Now(), []spell{{shard.MaxWidth, 1, 0}})
 		w.start()
-		time.Sleep(foldedIn)
+		time.Sleep(cooledIn)
 		w.check(w.flareIsSaved(crowd, 2000))
 	})
 }
 
-// For all that their replicas know, others have closed those lanes during the pause.
-func TestKnownBugFlaggedLanesSwampTheirHomeJustAfterAPause(t *testing.T) {
+func TestFlaggedLanesSaveAHotTermsPostsJustAfterAPause(t *testing.T) {
 	simulate(t, relayNetwork, func(w *world) {
 		w.rules.Period = 10 * time.Second
 		crowd := w.addWritersBeyondAHome()
@@ -94,7 +91,7 @@ func TestKnownBugFlaggedLanesSwampTheirHomeJustAfterAPause(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		setAll(w.members, simnet.Awake)
 		time.Sleep(25 * time.Second)
-		if knownbug.Always(w, func() error { return w.flareIsSaved(crowd, 1200) }); w.mostLanes() == 1 {
+		if w.check(w.flareIsSaved(crowd, 1200)); w.mostLanes() == 0 {
 			w.Error("the term got no lanes")
 		}
 	})

@@ -1,0 +1,47 @@
+# Lanes that last
+
+**Problem.** A hot term got 4, 16, 64 or 256 new lanes every 67 s, at positions that depended on their number. Three things followed.
+
+- Nobody could know where a term's posts were without asking its home, and [further rounds of lookups](../measurements/causes-of-the-tail.md) were two thirds of all searches over 400 ms.
+- Lanes that were short of upload got four times as many. But every lane gets every read, so those that readers had made short stayed short.
+- A term that fell silent left hundreds of lanes above its newest post. [Folding](../replaced/folding-lanes.md) them took 760 lines and had a bug for each of its rules. A fold was also a bare claim, so four holders could [feign one](../bugs/hostile-peers/four-liars-and-unsigned-claims.md).
+
+**Decision.** A term's layout is one number for each epoch of 18 minutes. A lane's position does not depend on that number, so a guess at it reads true lanes. Nothing is ever closed or folded.
+
+## Options
+
+The first four were weighed in a model of 400,000 peers, and were not built. It gives the p99 of searches for several words.
+
+| Option | Verdict |
+|---|---|
+| Only lanes that last; only widths from one up | 472 and 490 ms against 608. Together with a map of widths, 383. |
+| Lanes of 120 posts a second | No quicker, and 29 members pass their upload budget, not 2. |
+| Lanes in the contacts' own tables | As quick as a map, but the fullest store is 32 times the mean. |
+| Every term rolls forward by epochs, so that no home drains | No quicker. Over half of all searches for words would need a fresh map. |
+| Children of old dates at fixed depths, with no hand-overs | A reader of a rare word would have to read a child to learn that there is none. So the home's word is still needed, and [the children settle](../bugs/hostile-peers/four-liars-and-unsigned-claims.md) what its holders dispute. |
+| Lanes that take turns by date, as before | A page of old posts would lie in one or two lanes. But what a lane holds would then depend on the width, so each width would be a rival to read, with the waves that guess at it. |
+| A width that begins within its epoch | Spares the home the drain of that epoch's earlier posts. But a width would no longer be one number. |
+| No outlines | `#quake tram` would read all of `tram`, or 4,000 such searches a second would ask the tag's home. They stay, and take five holders. |
+| **A jump hash of the date, and widths from a ladder of twelve** | Taken. A delete goes to one lane for each width at most, and replicas with close counts propose the same. |
+
+## What failed
+
+- **A crowd at a silent term.** With 32 lanes and 100 readers within 0.1 s, two thirds were flagged. They had all passed the home before any relay was known, and swamped the lanes that the holders needed for their votes.
+  A reader now asks for its first page once more before it reads over eight lanes. None is flagged (`TestTheCommonestWordFallsSilent…`, two seeds). A lone reader pays one round trip.
+- Roots then spent their whole 1.75 s in older lanes before they asked for votes. A root now reads its sample and no more.
+- **Wrong guess:** that a longer range changes nothing else. A lost home names a gap that reaches 100 s ahead, because lanes used to end by then. Writers would have filled the lanes of a lost hand-over for 18 minutes, and full pages would have lacked those posts with no flag.
+  A contact now names lanes only for a minute after their last notice, and a lane's own check of them reaches 30 s ahead.
+- Lanes were first counted by their posts' dates, as before. With two replicas dead and writers a second behind, 100 posts a second looked like 50, and the worse it went the cooler the term looked. The old rule for lanes that are short of upload had hidden that. A lane now counts arrivals, with those that it turns away.
+- Any lane can hold any post of its epoch. So a page that implied its marks put all other lanes' posts in doubt, and other lanes' matches made a lane's page look full. The reader now goes by the widths that it knows, and by what the lane's own holders list.
+
+## Cost
+
+- A page of 20 older posts from 64 lanes fetches 256 records, where turns fetched under 150. A hot tag's third page is thus a read of every lane, and a large crowd that paged on would swamp them.
+- A first page from a sample shows only some of the last 5 s of posts.
+- Words with 25 to 40 posts a second now have a lane. Without a guess at the width that is a second round.
+- A term that cools keeps its lanes until the epoch ends.
+
+## Orphans
+
+A child's holders check that its home still leads there, and otherwise write its records anew (`TestPostsAreFoundAgainIfNoHolderHasTheirHandover`).
+The home could instead adopt the hand-over, or copy the child, on their word. Both are far cheaper for a large term. But anybody can try ranges until one's child lies among accomplices, who could then fill any term with posts that were never admitted, or be given its true ones.
