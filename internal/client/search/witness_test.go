@@ -32,9 +32,10 @@ func TestOnlyFourOutlinesThatAgreeEndASearch(t *testing.T) {
 		sinces []uint64
 		want   uint64
 	}{
-		"a fourth has not answered": {[]uint64{9, 9, 9}, 0},
-		"it knows an older post":    {[]uint64{9, 9, 9, 5}, 5},
-		"one of five is lying":      {[]uint64{9, 9, 0, 9, 9}, 9},
+		"a fourth has not answered":    {[]uint64{9, 9, 9}, 0},
+		"it knows an older post":       {[]uint64{9, 9, 9, 5}, 5},
+		"one of five says it is young": {[]uint64{9, 9, 20, 9, 9}, 9},
+		"four of five say so":          {[]uint64{20, 20, 9, 20, 20}, 9},
 	} {
 		var h hints
 		for _, since := range c.sinces {

@@ -1,7 +1,7 @@
 package hostile
 
 import (
-	"fmt"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -10,16 +10,35 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // spell is a run of posts that lie evenly in some lanes.
 type spell struct {
-	laneBits uint8
-	posts    int
-	gap      time.Duration
+	width uint8
+	posts int
+	gap   time.Duration
+}
+
+// lanesFor returns the hand-over that gives the word some lanes at an order.
+func (w *world) lanesFor(order uint64, width uint8) shard.Handover {
+	if w.takesTurns {
+		return shard.Handover{Range: shard.RangeAt(order, shard.LaneDepth), LaneBits: uint8(bits.TrailingZeros8(width))}
+	}
+	return shard.Lanes(order, width)
+}
+
+// postFor returns the first post from some date on that falls to a lane.
+func (w *world) postFor(lanes shard.Handover, lane uint8, at time.Time) *posting.Record {
+	for wordShard().Child(lanes, posting.OrderAt(at)).Lane != lane {
+		at = at.Add(time.Microsecond)
+	}
+	return must(w.signerOf(w.writer).Post(at, word))
+}
+
+func (w *world) signerOf(d *device) posting.Signer {
+	return posting.Signer{Network: w.rules.ID(), Secret: d.Key}
 }
 
 // plantLanes writes spells of posts, back in time from a moment, into their lanes. It returns their ids, newest first.
@@ -32,7 +51,7 @@ func (w *world) plantLanesOf(text string, at time.Time, spells []spell) (ids []s
 	for _, s := range spells {
 		for range s.posts {
 			post := must(signer.Post(at, text))
-			h := shard.Handover{Range: shard.RangeAt(post.ID.Order(), shard.LaneDepth), LaneBits: s.laneBits}
+			h := w.lanesFor(post.ID.Order(), s.width)
 			if !homed[h] {
 				homed[h] = true
 				w.plant(w.replicas(wordShard()), shard.Entry{Shard: wordShard(), Handover: h})
@@ -48,25 +67,21 @@ func (w *world) plantLanesOf(text string, at time.Time, spells []spell) (ids []s
 // The reader has time for eight round trips. Each wave of lanes takes two, and so does the home.
 func TestPagesAcrossManyLanesEndInTime(t *testing.T) {
 	const cool = 250 * time.Millisecond
-	rivals := []spell{{2, 10, cool}, {4, 100, cool}, {2, 200, 15 * time.Millisecond}, {4, 400, 5 * time.Millisecond}}
+	rivals := []spell{{4, 10, cool}, {16, 100, cool}, {4, 200, 15 * time.Millisecond}, {16, 400, 5 * time.Millisecond}}
 	for name, c := range map[string]manyLanes{
 		"rivals in two ranges": {rivals, api.MaxLimit, 600},
-		"64 that fell silent":  {[]spell{{6, 70, cool}, {6, 1000, time.Millisecond}}, api.DefaultLimit, 1300},
-		"64 that were full":    {[]spell{{6, 3000, time.Millisecond}}, api.DefaultLimit, 150},
+		"64 that fell silent":  {[]spell{{64, 70, cool}, {64, 1000, time.Millisecond}}, api.DefaultLimit, 1300},
+		"64 that were full":    {[]spell{{64, 3000, time.Millisecond}}, api.DefaultLimit, 256},
 	} {
 		t.Run(name, func(t *testing.T) { c.readFourPages(t) })
 	}
 }
 
-// Other long pages take six records for a result at most.
-func TestKnownBugPagesFromOverfullLanesFetchSevenTimesTheirResults(t *testing.T) {
-	overfull := manyLanes{[]spell{{4, 2000, 500 * time.Microsecond}}, api.MaxLimit, 1000}
-	knownbug.InOneOf(t, 5, func(t *testing.T) error {
-		if records := overfull.readFourPages(t); records > 6*4*overfull.limit {
-			return fmt.Errorf("%d records for four pages of %d", records, overfull.limit)
-		}
-		return nil
-	})
+func TestPagesFromOverfullLanesFetchAtMostSixTimesTheirResults(t *testing.T) {
+	overfull := manyLanes{[]spell{{16, 2000, 500 * time.Microsecond}}, api.MaxLimit, 1000}
+	if records := overfull.readFourPages(t); records > 6*4*overfull.limit {
+		t.Errorf("%d records for four pages of %d", records, overfull.limit)
+	}
 }
 
 type manyLanes struct {
@@ -77,11 +92,10 @@ type manyLanes struct {
 // readFourPages returns how many records were sent for them.
 func (c manyLanes) readFourPages(t *testing.T) (inAll int) {
 	simulate(t, 20, func(w *world) {
-		w.lanesStayOpen = true
 		var sent atomic.Int64
 		w.corrupt(w.members, onPages(func(_ *agent, _ *wire.Read, page *wire.Page) { sent.Add(int64(len(page.Records))) }))
-		minute := shard.RangeAt(posting.OrderAt(time.Now().Add(-time.Hour)), shard.LaneDepth)
-		newest := posting.FirstAt(minute.Start).Time().Add(20 * time.Second)
+		epoch := shard.EpochAt(posting.OrderAt(time.Now().Add(-time.Hour)))
+		newest := posting.FirstAt(epoch.Start).Time().Add(20 * time.Second)
 		saved := w.plantLanes(newest, c.spells)
 		w.reader.host.SetLink(simnet.Link{Delay: 100 * time.Millisecond})
 		w.start()

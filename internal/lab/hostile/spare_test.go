@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -20,9 +21,12 @@ func TestASpareSenderSendsRecordsUntilItIsShortOfUpload(t *testing.T) {
 			}
 		}))
 		crowd := w.addCrowd(crowdSize)
-		saved := w.plantLanes(time.Now().Add(-time.Hour), []spell{{2, 2 * api.DefaultLimit, 33 * time.Millisecond}})
-		w.lanesStayOpen = true
+		saved := w.plantLanes(time.Now().Add(-time.Hour), []spell{{4, 2 * api.DefaultLimit, 33 * time.Millisecond}})
+		w.reader.host.SetLink(simnet.Link{Delay: hostileDelay}) // so quick that no contact starts its reads
 		w.start()
+		for range 20 {
+			w.search(w.reader, "other") // it learns its round trip
+		}
 		if w.expect(saved); full.Load() == 0 || brief.Load() > 0 {
 			w.Errorf("idle spare senders sent %d pages of records and %d of references", full.Load(), brief.Load())
 		}

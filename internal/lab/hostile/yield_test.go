@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/client/search"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
@@ -96,7 +97,7 @@ func TestALanesReplicaThatCannotKeepUpLeavesRelayingToOthers(t *testing.T) {
 	const filling, lasts, pause = 2500 * time.Millisecond, 3 * time.Second, time.Millisecond
 	simulate(t, relayNetwork, func(w *world) {
 		crowd := w.addCrowd(crowdSize)
-		lanes := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(2*due)), shard.LaneDepth), LaneBits: 2}
+		lanes := shard.Lanes(posting.OrderAt(time.Now().Add(2*due)), 4)
 		w.plant(w.replicas(wordShard()), shard.Entry{Shard: wordShard(), Handover: lanes})
 		holders := w.from(wordShard().Position())[:7]
 		var busy []*device
@@ -113,11 +114,12 @@ func TestALanesReplicaThatCannotKeepUpLeavesRelayingToOthers(t *testing.T) {
 			return reply, err
 		})
 		for _, d := range busy {
+			d.upload = 200_000
 			d.hostile, d.tricks = true, []trick{watch} // corrupt would quicken their links
 		}
+		w.corrupt(holders[:ring.Quorum], shun(transport.ErrSilent, always, wire.EndorseMethod.Code)) // so no more lanes open
 		w.corrupt([]*device{w.reader}, nil)
 		w.start()
-		time.Sleep(time.Until(posting.FirstAt(lanes.Range.Start).Time()))
 		w.burst(crowd, 20, 10*time.Millisecond) // every lane gets a post before the gates are swamped
 		var flare sync.WaitGroup
 		defer flare.Wait()

@@ -24,7 +24,7 @@ func killAfter(w *World, pause time.Duration, victims []*Peer) (wait func()) {
 	return killing.Wait
 }
 
-// The posts come so fast that the term gets four lanes and then sixteen, which are rival hand-overs.
+// The posts come so fast that the term gets four lanes and then more.
 func TestTwoReplicasDieWhileATermGetsLanes(t *testing.T) {
 	for _, pause := range []time.Duration{300 * time.Millisecond, 1500 * time.Millisecond} {
 		t.Run(fmt.Sprint("after ", pause), func(t *testing.T) {
@@ -35,12 +35,10 @@ func TestTwoReplicasDieWhileATermGetsLanes(t *testing.T) {
 				posts := w.PublishAround(victims, 200, 10*time.Millisecond, func(int) api.Draft { return api.Draft{Text: "quake"} })
 				killed()
 				posts = append(posts, w.PublishAround(victims, 900, 4*time.Millisecond, func(int) api.Draft { return api.Draft{Text: "quake"} })...)
-				sets := map[string]bool{}
-				for _, post := range posts[len(posts)-200:] {
-					sets[fmt.Sprint(post.Shards[0].Replicas)] = true
-				}
-				if len(sets) <= 4 {
-					t.Errorf("the last posts went to %d replica sets", len(sets))
+				third := w.ReplicasOf(first, "quake")[2].Disk.Snapshot().Open()
+				defer third.Close()
+				if widths := len(handoverKeys(third, shard.Word("quake").Shard)); widths < 2 {
+					t.Errorf("the term has had %d widths", widths)
 				}
 				for _, wait := range []time.Duration{Due, time.Minute} {
 					time.Sleep(wait)

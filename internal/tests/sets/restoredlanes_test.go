@@ -23,17 +23,13 @@ func overlap(one, other []*Peer) bool {
 }
 
 // wordWithFarLanes finds one whose home a side holds only while it is alone,
-// and whose lanes at a time other members of it hold.
+// and whose lane for a date other members of it hold.
 func wordWithFarLanes(t *testing.T, side, all []*Peer, at time.Time) string {
 	order := posting.OrderAt(at)
 	for _, word := range Numbered("flare", 100000) {
 		home := shard.Word(word).Shard
-		fits := !overlap(holdersAmong(all, home), side)
-		for bits := uint8(1); fits && bits <= 3; bits++ {
-			lane := home.Child(shard.Handover{Range: shard.RangeAt(order, shard.LaneDepth), LaneBits: bits}, order)
-			fits = !overlap(holdersAmong(side, home), holdersAmong(side, lane))
-		}
-		if fits {
+		lane := home.Child(shard.Lanes(order, 4), order)
+		if !overlap(holdersAmong(all, home), side) && !overlap(holdersAmong(side, home), holdersAmong(side, lane)) {
 			return word
 		}
 	}
@@ -57,12 +53,11 @@ func TestALaneIsRestoredThoughNoneOfItsHoldersWasRefused(t *testing.T) {
 		for _, author := range authors {
 			Must(writer.CreateIdentity(c.Ctx, author, ""))
 		}
-		next := shard.RangeAt(posting.OrderAt(time.Now().Add(Due)), shard.LaneDepth).Last() + 1
-		at := posting.FirstAt(next).Time().Add(time.Second)
+		at := time.Now().Add(Due)
 		word := wordWithFarLanes(t, side, ranked, at)
 		time.Sleep(time.Until(at))
 		posts := burst(c.World, writer, 60, time.Microsecond, func(i int) api.Draft {
-			return api.Draft{Text: word + MarksFor(i), As: authors[i%len(authors)]}
+			return api.Draft{Text: word + MarksFor(i), Time: at, As: authors[i%len(authors)]}
 		})
 		time.Sleep(drainTime)
 		if holdersOfHandovers(c.World, shard.Word(word).Shard) == 0 {

@@ -11,7 +11,6 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
-	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
@@ -21,7 +20,7 @@ import (
 
 // repeatedLanes lists four lanes three times, with a malformed twin after each to keep them apart.
 func repeatedLanes(order uint64) []shard.Handover {
-	lanes := shard.Handover{Range: shard.RangeAt(order, shard.LaneDepth), LaneBits: 2}
+	lanes := shard.Lanes(order, 4)
 	twin := lanes
 	twin.Range.Start++
 	return slices.Repeat([]shard.Handover{lanes, twin}, ring.Quorum)
@@ -64,12 +63,11 @@ func TestOneReplicaOfAHomeCannotKeepALaneFromBeingRestored(t *testing.T) {
 		for _, author := range authors {
 			Must(writer.CreateIdentity(c.Ctx, author, ""))
 		}
-		next := shard.RangeAt(posting.OrderAt(time.Now().Add(Due)), shard.LaneDepth).Last() + 1
-		at := posting.FirstAt(next).Time().Add(time.Second)
+		at := time.Now().Add(Due)
 		word := wordWithFarLanes(t, side, ranked, at)
 		time.Sleep(time.Until(at))
 		posts := burst(c.World, writer, 60, time.Microsecond, func(i int) api.Draft {
-			return api.Draft{Text: word + MarksFor(i), As: authors[i%len(authors)]}
+			return api.Draft{Text: word + MarksFor(i), Time: at, As: authors[i%len(authors)]}
 		})
 		time.Sleep(drainTime)
 		if holdersOfHandovers(c.World, shard.Word(word).Shard) == 0 {
