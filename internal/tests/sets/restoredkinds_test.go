@@ -65,6 +65,18 @@ func (s *secession) part() {
 	time.Sleep(2 * time.Minute)
 	s.Retire(s.side, s.rest)
 	time.Sleep(2 * time.Minute)
+	isAlone := func(p api.Problem) bool { return p.Code == "not_joined" }
+	if slices.ContainsFunc(Must(s.writer.Status(s.Ctx)).Problems, isAlone) {
+		s.joinWriterToSide()
+	}
+}
+
+// joinWriterToSide is needed since a client may remember no member of its side.
+func (s *secession) joinWriterToSide() {
+	s.RestartWith([]*Peer{s.writer}, 0, func(cfg *node.Config) {
+		ClientOnly(cfg)
+		cfg.Join = []netip.AddrPort{s.side[0].Host.Addr()}
+	})
 }
 
 // partForADay outlasts the side's flags, under which it saves no rename or purge.
@@ -221,10 +233,7 @@ func TestAPostThatFollowsAPurgeAtOnceIsRestored(t *testing.T) {
 	inSecession(t, func(s *secession) {
 		as := s.author(s.livesFar).Name
 		s.partForADay()
-		s.RestartWith([]*Peer{s.writer}, 0, func(cfg *node.Config) { // a client may remember no member of its side
-			ClientOnly(cfg)
-			cfg.Join = []netip.AddrPort{s.side[0].Host.Addr()}
-		})
+		s.joinWriterToSide()
 		s.Save(s.writer, api.Draft{Text: "calm", As: as}) // so that it has found its contacts, and is online
 		go func() { _, _ = s.writer.DeletePosts(s.Ctx, api.Purge{All: true, As: as}) }()
 		time.Sleep(posting.ClockSlack * 9 / 10)
