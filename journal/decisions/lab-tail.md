@@ -48,4 +48,44 @@ The first seconds also hit the home with a tenth of the crowd. A run with `crowd
 **People are too kind,** at 656 ms against 1,091, which is near the 606 of 100,000 peers. Merging 16 names takes a quarter off the commonest, and three seeds have only three of the 16 initials.
 At full size a few of those holders are also contacts or lanes of busy words. Neither was tested.
 
-Not done: `words` at its chosen size, five seeds, and the check that it finds 51235a6d worse.
+## The second form
+
+Everything above is the first form, which gave 813 ms against 578. Reading its load, peer by peer, gave four causes. Their cures were measured only together.
+
+| Cause | Cure |
+|---|---|
+| Every reader and holder also sent 0.4 posts a second, 30 times its true rate, and untimed searches. | Extras send them. |
+| With 130 lanes among 1,700 members, nine sets in ten share a member with a lane. At full size one in ten does (computed). | The four commonest words have a part of their own. Two small networks cost far less than one of 10,000. |
+| A reader searched for the tag ten times as often as at full size, and so knew its relays. | Timed readers search at the true rate. |
+| Changing a name's initial merged names that lie 5 apart in a span of 80, and not 16 neighbours. The commonest kept a third of its bearers (computed), not three quarters. | Names are drawn until they have the initial. |
+
+| f43f7a9a's peer, not deep | 400,000 peers | First form | Second form | 51235a6d's peer, second form |
+|---|--:|--:|--:|--:|
+| All, p50 / p99, ms | 145 / 578 | 138 / 813 | 135 / 457 | 135 / 446 |
+| One word | 391 | 489 | 328 | 329 |
+| Several words | 651 | ∞ | 492 | 503 |
+| The hot tag | 466 | 324 | 362 | 374 |
+| The tag and a word | 892 | 1,450 | 564 | 534 |
+| People | 1,091 | 656 | 659 | 758 |
+| Flagged | 0.40% | 1.0% | 0.31% | 0.27% |
+| A search, kB | 67 | 52 | 55 | 56 |
+| Seeds' own p99s | | 599, 1,451, 685 | 434, 459, and 453 without `common` | 446, 447 |
+
+Seven of the nine figures are now within their limits, some barely, and the seeds agree. No constant was fitted. A seed takes 98 core-minutes, from 200, also since the traffic lasts 18 s.
+
+**Wrong guess: the names.** The merge was a real error, but mending it moved people from 656 to 659 ms. Their 1,091 is still unexplained.
+
+**It fails the check with 51235a6d,** whose true p99 is 813 ms. That run's worst were two spells in which the relays of "the" stood still, because side queries such as `the cat` used up their reads.
+Here the commonest sampled word is of rank 4, with a fraction of the side queries of "the", and 18 s may hold no spell. That is a guess. The next thing to try is rank 1 as a stratum of its own.
+
+**What is left is kind everywhere,** even to rare words, at 280 ms against 345. These are guesses too:
+
+- Splitting the parts removed all interference, where full size has some: one set in ten meets a lane, and one member in twenty relays the tag.
+- With a twelfth of the crowd, hardly any query of the tag and a word is hot enough for relays of its own. At full size dozens are, and share the tag's.
+- The large run had real sockets and a slowed clock, whose lateness counts as waiting.
+
+**Cost.** The profile is flat, and no function has over 6%. Memory limits mattered: `common` took 66 core-minutes with 11 GiB, and 28 with 18 GiB and the next older peer. The first also shared its cores with more runs.
+
+One of f43f7a9a's runs of `people` had a silent gap, which was not traced.
+
+Not done: five seeds, and `--dying` at full size. On 800 peers, `rare` with the deaths took 166 / 562 ms where three replicas were left, which was 86% of searches, and 172 / 622 in all.

@@ -1,7 +1,7 @@
 # What the slowest searches wait for
 
 **Question.** The run of 400,000 left three figures unexplained: the hot tag's p99 of 466 ms, people's 1,091, and rare words' 345 against 222 in the calm.
-These are the first answers of [the benchmark](../../docs/verify/tail.md), with the fifth release's peer. It [understates all three](../decisions/lab-tail.md#against-the-run-of-400000), so they are causes, and may not be all.
+These are the answers of [the benchmark](../../docs/verify/tail.md) in its first form, with the fifth release's peer. It [understates all three](../decisions/lab-tail.md#against-the-run-of-400000), so they are causes, and may not be all.
 Tables pool three seeds, with two of `words` in its small form. Counts of single searches are from the calls in `searches.jsonl`, of one more run with seed 1.
 
 ## All searches
