@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -52,5 +53,24 @@ func TestTheStormsProfilesReachFalseHomesAndTheShardsOfCards(t *testing.T) {
 			}
 		}
 		w.expect([]string{post.ID.String()})
+	})
+}
+
+func TestAFlooderWorksForEachIdentity(t *testing.T) {
+	simulate(t, 20, func(w *world) {
+		const keyTime, lasts = time.Second, 10 * time.Second
+		dumped := shard.CardOf(w.signerOf(w.writer).Key().Tag()).Shard
+		fill := fillWithProfiles(func(_ context.Context, a *agent) (shard.Shard, bool) {
+			a.captive.KeyTime = keyTime
+			return dumped, true
+		})
+		w.corrupt(w.members[:1], fill)
+		start := time.Now()
+		w.start()
+		time.Sleep(lasts)
+		made := len(w.entries(honestOf(w.replicas(dumped))[0], dumped))
+		if most := int(time.Since(start) / keyTime); made == 0 || made > most {
+			w.Errorf("%d profiles arrived, and there was time for %d", made, most)
+		}
 	})
 }

@@ -146,25 +146,15 @@ func TestPhonesAreJudgedByTheirLinks(t *testing.T) {
 		"on slow links", string(history.QuietWatch), string(history.AuthorsWatch), string(history.BurstDelay))
 }
 
-func TestAPostFromAnAuthorsOwnDeviceIsCheaper(t *testing.T) {
+// It need not look its gate up first, which saves about 65 ms at the median.
+func TestAPostFromAnAuthorsOwnDeviceIsSavedSooner(t *testing.T) {
 	t.Parallel()
-	calls := func(setting string) report.Number {
-		s := small(t, "calm", "peers=30", "for=10s", "idle=0s", "data=20", "load=10", "cold=on", "audit-searches=1", setting)
-		return report.New(mustPass(t, s)).Ledger.Post.Calls
+	median := func(setting string) report.Number {
+		s := small(t, "calm", "peers=30", "for=15s", "idle=0s", "data=20", "load=10", "cold=on", "audit=off", setting)
+		return report.New(mustPass(t, s)).SaveWaits().P50
 	}
-	if own, fresh := calls("own-devices=on"), calls("own-devices=off"); own >= fresh {
-		t.Errorf("a post takes %.0f calls from its author's own device, and %.0f from a new one", own, fresh)
-	}
-}
-
-func TestFloodersWorkForTheirIdentities(t *testing.T) {
-	t.Parallel()
-	calls := func(setting string) report.Number {
-		s := small(t, "storm", "peers=30", "nat=0%", "hostile=20%", "sleepers=0%", "stalls=0%", "data=2", "load=10",
-			"warmup=8s", "for=8s", "audit=off", setting)
-		return report.New(mustPass(t, s)).Ledger.Hostile.Calls
-	}
-	if dear, free := calls("key-time=120ms"), calls("key-time=0s"); dear >= free {
-		t.Errorf("hostile peers cause %.1f calls with keys that take work, and %.1f with free ones", dear, free)
+	own, fresh := median("own-devices=on"), median("own-devices=off")
+	if t.Logf("%.0f ms from its author's own device, and %.0f from a new one", own, fresh); own > fresh-25 {
+		t.Error("that is hardly sooner")
 	}
 }
