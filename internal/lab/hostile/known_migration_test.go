@@ -1,0 +1,95 @@
+package hostile
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
+)
+
+// upgradeWithoutSomeHolders has the first holders of an author's shard start two minutes after the rest.
+func upgradeWithoutSomeHolders(w *world, late int) error {
+	w.rules.Rate, w.rules.Period = 4, time.Minute
+	posts, away := w.plantFirstRelease(8, 0), w.from(w.writersShard().Home)[:late]
+	for _, post := range posts {
+		w.plantOnHolders(shard.Entry{Shard: w.writersShard(), Record: post})
+	}
+	setState(away, simnet.Asleep)
+	w.start()
+	time.Sleep(2 * time.Minute)
+	setState(away, simnet.Awake)
+	time.Sleep(time.Minute)
+	if found, partial := w.search(w.reader, "obrien"); !partial && len(found) < len(posts) {
+		return fmt.Errorf("a minute after the last upgrade, a whole answer has %d of %d posts", len(found), len(posts))
+	}
+	return nil
+}
+
+func TestTheMigrationGoesOnWithoutTwoHolders(t *testing.T) {
+	simulate(t, 30, func(w *world) { w.check(upgradeWithoutSomeHolders(w, 2)) })
+}
+
+// The set that re-forms has no old post, and says that its range is done though it is flagged.
+func TestKnownBugTheMigrationEndsWithoutARangeWhoseHoldersAreAway(t *testing.T) {
+	simulate(t, 30, func(w *world) {
+		knownbug.Always(w, func() error { return upgradeWithoutSomeHolders(w, overlay.RoutePeers) })
+	})
+}
+
+// awaitMigration calls each in every period, until a word that no post has is whole.
+func awaitMigration(w *world, query string, each func()) error {
+	const periods = 6
+	for range periods {
+		each()
+		w.sleepToNextPeriod(-due / 2)
+		if _, partial := w.search(w.reader, query); !partial {
+			return nil
+		}
+	}
+	return errors.New("one old post keeps another word flagged after six periods")
+}
+
+func migrateBesideAnAuthor(w *world, postsAPeriod int) error {
+	w.rules.Rate, w.rules.Period = 4, time.Minute
+	w.plantFirstRelease(1, 0)
+	w.start()
+	return awaitMigration(w, "ferry", func() { w.publish(postsAPeriod) })
+}
+
+func TestTheMigrationEndsBesideAnAuthorAtHalfTheRate(t *testing.T) {
+	simulate(t, 8, func(w *world) { w.check(migrateBesideAnAuthor(w, 2)) })
+}
+
+// Its gate has no slot to lend.
+func TestKnownBugAnAuthorAtTheFullRateKeepsTheMigrationFromEnding(t *testing.T) {
+	simulate(t, 8, func(w *world) { knownbug.Always(w, func() error { return migrateBesideAnAuthor(w, 4) }) })
+}
+
+// migrateAfterDeaths asks for a word that has no voter among the dead.
+func migrateAfterDeaths(w *world, dead int) error {
+	w.rules.Rate, w.rules.Period = 30, time.Minute
+	w.plantFirstRelease(1, 0)
+	near, far := w.from(w.writersShard().Home), word
+	for i := 0; w.from(shard.Word(far).Shard.Home)[0] != near[5]; i++ {
+		far = fmt.Sprint("far", i)
+	}
+	w.start()
+	for _, d := range near[:dead] {
+		d.host.Unplug()
+	}
+	return awaitMigration(w, far, func() {})
+}
+
+func TestTheMigrationEndsAfterTwoDeaths(t *testing.T) {
+	simulate(t, 16, func(w *world) { w.check(migrateAfterDeaths(w, 2)) })
+}
+
+// A gate lends nothing while the author's shard is flagged, so one range's flag becomes that of every word.
+func TestKnownBugThreeDeathsKeepTheMigrationFromEnding(t *testing.T) {
+	simulate(t, 16, func(w *world) { knownbug.Always(w, func() error { return migrateAfterDeaths(w, 3) }) })
+}
