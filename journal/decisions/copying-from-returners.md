@@ -20,7 +20,7 @@ Alibis stay, since without them a lone survivor's posts would be lacking with no
 **Hand-overs** are no longer taken from any visitor, since three liars could then send a term's readers anywhere. The holders of a lost child copy its records under the home in their own stores, and bring them like any others.
 
 **What failed.** At first a copy was the end of it. But restoring had also written each record to its other terms, whose holders may all be gone, and `TestClientsThatRestartWhileTheyRestoreLeaveNoFlags` lost 20 of its 120 words.
-So a replica now restores the shards that it has copied, two minutes later. Refiling under every term would be quicker, but a visitor does not know which of a shard's records were lacking.
+So a replica now restores the shards that it has copied, two minutes later. That duty was first kept in memory, and a restart within those minutes left the other terms whole without the post for good. It is on disk now. Refiling under every term would be quicker, but a visitor does not know which of a shard's records were lacking.
 
 **Result,** in virtual time, one seed:
 

@@ -49,6 +49,7 @@ Ten minutes by the calendar would miss a founder that is started again the next 
 
 **The date.** The first network goes on saving, and no fixed date covers that. Moving the mark with each call would let any stranger undo an acceptance for ever.
 So pages name the present as its date until it is accepted, with no call needed and nothing stored anew. Lanes go by the founding, or they would save nothing meanwhile. Full pages are then flagged too, and relays serve none.
+At first an accepted mark kept that sign, so any later loss of the range moved with the present too. A sum of two marks now drops it.
 
 **Left.** A closed founder cannot check who calls, and marks nothing. Its old invitations are refused, so nobody joins it unawares.
 

@@ -43,7 +43,7 @@ type Loss struct {
 }
 
 // OfAnotherNetwork returns the loss of a network that may have been founded, at a Unix time, beside one that goes on.
-// It accounts for a time before any member's, so every mark that is added to it keeps that.
+// It accounts for a time before any member's, so a mark that is added to it before its acceptance keeps that.
 func OfAnotherNetwork(founded int64) Loss { return Loss{Until: founded, Since: -1} }
 
 // GrownTo returns the present date of a loss whose posts are still being saved elsewhere, or 0.
@@ -86,7 +86,7 @@ func (l Loss) plus(later Loss) Loss {
 	if !l.Stands() {
 		return later
 	}
-	if l.Until, l.Since = max(l.Until, later.Until), min(l.Since, later.Since); !later.Stands() {
+	if l.Until, l.Since = max(l.Until, later.Until), min(l.sinceInSum(), later.sinceInSum()); !later.Stands() {
 		return l
 	}
 	both := Loss{Until: l.Until, Since: l.Since, State: min(l.State, later.State)}
@@ -94,6 +94,14 @@ func (l Loss) plus(later Loss) Loss {
 		return both
 	}
 	return both.awaiting(slices.Concat(l.Missing, later.Missing), int(min(l.Spare, later.Spare)))
+}
+
+// sinceInSum keeps another network's loss, once accepted, from making a later one grow.
+func (l *Loss) sinceInSum() int64 {
+	if l.State == Lost {
+		return l.Since
+	}
+	return max(l.Since, 0)
 }
 
 // outranking is plus for a later mark that others hold. They take the sum for later still.

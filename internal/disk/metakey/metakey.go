@@ -43,6 +43,8 @@ const (
 	// Returned is set until a return has been seen to, so that a restart does not end that.
 	Returned = "replica/returned"
 	Stamps   = "replica/stamps"
+	// Unrestored has the spans whose copies from returners have yet to reach their other terms.
+	Unrestored = "replica/unrestored"
 	// Alibis are those of its neighbours on a side that has started over.
 	Alibis = "replica/alibis"
 	// ReplicaCopied is there from a start on a copied disk until the peer has caught up.

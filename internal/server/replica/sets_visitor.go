@@ -37,9 +37,9 @@ type visitor struct {
 	asked wire.Bring
 	// voices are the places of the members for whom it speaks. They are looked into at the first gap.
 	voices *[]ring.Position
-	// believed is where we take records on their word.
-	believed, lacking spans
-	unflag            func()
+	// believed is where we take records on their word, and noted is the part of that which the disk knows of.
+	believed, noted, lacking spans
+	unflag                   func()
 }
 
 func (v *visitor) run(ctx context.Context, result *visit) {
@@ -160,6 +160,12 @@ func (v *visitor) fetch(ctx context.Context, request wire.Fetch) (last shard.Key
 		if v.unflag = v.visits.witnesses.flag(v.span); !async.Sleep(ctx, quorum.RoundTime) {
 			return last, 0, ctx.Err()
 		}
+	}
+	if len(v.believed.minus(v.noted...)) > 0 {
+		if err := v.noteUnrestored(v.believed); err != nil {
+			return last, 0, err
+		}
+		v.noted = v.believed
 	}
 	return last, int(fetched.Rest), v.keepCopies(taken, &fetched, len(taken) > bulkAbove)
 }

@@ -105,15 +105,6 @@ func (ws *witnesses) compared(member peerid.ID, s span, copied spans, failed boo
 	})
 }
 
-// restoreCopied writes what returners have brought to its other terms, whose own holders may not have returned.
-func (r *Replica) restoreCopied() {
-	for ws := &r.visits.witnesses; async.Await(r.ctx, ws.newlyCopied) && async.Sleep(r.ctx, mergeTime); {
-		var copied spans
-		ws.change(func() { copied, ws.copied = ws.copied, nil })
-		r.restore(r.ctx, copied)
-	}
-}
-
 // flag makes a span's answers partial until unflag is called.
 func (ws *witnesses) flag(s span) (unflag func()) {
 	ws.change(func() { ws.copying = append(ws.copying, s) })

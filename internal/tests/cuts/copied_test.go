@@ -11,7 +11,6 @@ import (
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/disk/store"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -52,10 +51,7 @@ func TestWhatMembersBringUnderOneWordReachesItsOther(t *testing.T) {
 	OverDays(t, 12, 0, func(_ *testing.T, c *Calendar) { Must(0, bringOneTerm(c, false)) })
 }
 
-// Only their memory says that they owe it, and the returners see it held.
-func TestKnownBugReplicasThatRestartNeverRestoreWhatTheyHaveCopied(t *testing.T) {
+func TestReplicasThatRestartStillRestoreWhatTheyHaveCopied(t *testing.T) {
 	Long(t)
-	OverDays(t, 12, 0, func(t *testing.T, c *Calendar) {
-		knownbug.Always(t, func() error { return bringOneTerm(c, true) })
-	})
+	OverDays(t, 12, 0, func(_ *testing.T, c *Calendar) { Must(0, bringOneTerm(c, true)) })
 }

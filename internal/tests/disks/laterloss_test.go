@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -39,14 +38,13 @@ func TestALossAfterAnAcceptanceLeavesNewerPagesWhole(t *testing.T) {
 	OverDays(t, 5, 0, func(_ *testing.T, c *Calendar) { Must(0, loseARangeLater(c)) })
 }
 
-// The sum of the two marks keeps the founding's sign, and is no longer accepted.
-func TestKnownBugAnAcceptedSecondFoundingMakesALaterLossMoveWithThePresent(t *testing.T) {
+func TestALossAfterAnAcceptedSecondFoundingLeavesNewerPagesWhole(t *testing.T) {
 	Long(t)
-	OverDays(t, 5, 0, func(t *testing.T, c *Calendar) {
+	OverDays(t, 5, 0, func(_ *testing.T, c *Calendar) {
 		refound(c)
 		time.Sleep(time.Minute)
 		c.KillAll(c.Peers[1:])
 		c.Peers = c.Peers[:1]
-		knownbug.Always(t, func() error { return loseARangeLater(c) })
+		Must(0, loseARangeLater(c))
 	})
 }
