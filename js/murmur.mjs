@@ -207,7 +207,7 @@ export class Gateway {
   }
 
   /**
-   * Finds posts, newest first. An empty answer may suggest other queries, which are the gateway's word.
+   * Finds posts, newest first. With suggest, an empty answer waits for its suggestions.
    * @type {(query: string, page?: Page & {suggest?: boolean}) => Promise<Answer<Post> & {suggestions: string[]}>}
    */
   search = async (query, page) => {
@@ -217,6 +217,12 @@ export class Gateway {
     const checked = sifted(answer, posts, (post) => matches(post, bearers));
     return { ...checked, suggestions: answer.suggestions ?? [] };
   };
+
+  /**
+   * Lists near queries that the gateway says have results, best first.
+   * @type {(query: string) => Promise<string[]>}
+   */
+  suggestions = async (query) => (await this.#get("/v1/suggestions", { q: query, as: this.key })).suggestions;
 
   /**
    * Lists the hashtags that the gateway says are busy.

@@ -53,8 +53,11 @@ test("posts are found by their words, labels, authors and ids", async () => {
 });
 
 test("suggestions and busy hashtags are passed on", async () => {
-  assert.ok((await ann.search(`from:${ann.key} comes`)).suggestions.some((query) => query.includes("come")));
-  assert.deepEqual((await ann.search(`from:${ann.key} comes`, { suggest: false })).suggestions, []);
+  const query = `from:${ann.key} comes`;
+  const suggestions = await ann.suggestions(query);
+  assert.ok(suggestions.some((near) => near.includes("come")));
+  assert.deepEqual((await ann.search(query, { suggest: true })).suggestions, suggestions);
+  assert.deepEqual((await ann.search(query)).suggestions, []);
   assert.ok(Array.isArray((await ann.trending()).results));
 });
 

@@ -68,8 +68,8 @@ function listOf(murmur, author) {
  */
 async function recordsOf(murmur, query) {
   const posts = [];
-  /** @type {{limit: number, cursor?: string, suggest: boolean}} */
-  const page = { limit: pageSize, suggest: false };
+  /** @type {{limit: number, cursor?: string}} */
+  const page = { limit: pageSize };
   for (let asked = 0; asked <= 2 * maxListed; asked += pageSize) {
     const { results, partial, next } = await withinTheRate(() => murmur.search(query, page));
     if (partial) throw failure("unavailable", "too few replicas answer to read the list; try again");

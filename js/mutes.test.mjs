@@ -13,7 +13,7 @@ const keys = Array.from({ length: 18 }, (_, i) => String(i + 10).padStart(64, "0
 test("a list is published, changed and withdrawn", async () => {
   const by = String(warden.key);
   /** @type {(query: string) => Promise<number>} */
-  const count = async (query) => (await withinTheRate(() => reader.search(query, { suggest: false }))).results.length;
+  const count = async (query) => (await withinTheRate(() => reader.search(query))).results.length;
   assert.deepEqual(await publishMutes(warden, { muted: keys }), { listed: 18 });
   assert.deepEqual([await mutesOf(reader, by), await count(`has:mutes from:${by}`)], [keys, 3]);
   assert.deepEqual(await publishMutes(warden, { unmuted: [keys[0], keys[17]] }), { listed: 16 });

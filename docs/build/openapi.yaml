@@ -176,7 +176,7 @@ paths:
       summary: One page of matching posts, newest first
       parameters:
         - {name: patient, in: query, description: Lets the search take over 2 s on a slow link., schema: {type: boolean, default: false}}
-        - {name: suggest, in: query, description: Tries near queries if nothing matches., schema: {type: boolean, default: true}}
+        - {name: suggest, in: query, description: Makes an empty answer wait for suggestions., schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/me"
         - $ref: "#/components/parameters/unmuted"
@@ -204,6 +204,26 @@ paths:
                 properties:
                   labels: {type: array, items: {type: string}}
                   unresolved: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/suggestions:
+    get:
+      operationId: suggestions
+      summary: Near queries that have results, best first
+      parameters:
+        - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/me"
+        - $ref: "#/components/parameters/unmuted"
+      responses:
+        "200":
+          description: The queries
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [suggestions]
+                properties:
+                  suggestions: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/trending:
@@ -928,7 +948,7 @@ components:
         - {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/Post"}}}}
         - type: object
           properties:
-            suggestions: {type: array, items: {type: string}, description: "In an empty answer, near queries that have results."}
+            suggestions: {type: array, items: {type: string}, description: "In an empty answer with suggest=true, near queries that have results."}
 
     TrendAnswer:
       allOf:

@@ -67,6 +67,8 @@ type Peer interface {
 	Submit(ctx context.Context, signed Prepared) (Outcome, error)
 
 	Search(ctx context.Context, request Request) (Answer[Post], error)
+	// Suggestions returns near queries that have results, best first. It ignores the request's Limit and Cursor.
+	Suggestions(ctx context.Context, request Request) ([]string, error)
 	// Watch yields the newest matches of a request's Query, oldest first, and then what happens to those and
 	// to newer ones, until ctx ends. It goes on after an ErrUnavailable, and catches up.
 	Watch(ctx context.Context, request Request) iter.Seq2[Event, error]
@@ -208,12 +210,17 @@ type Request struct {
 	As string
 	// Unmuted leaves nobody out for being muted.
 	Unmuted bool
-	// Suggest is for Search alone. If nothing matches, it spends up to eight more searches on Answer.Suggestions.
+	// Suggest is for Search alone. If nothing matches, the answer waits for its Suggestions.
 	Suggest bool
 	// Patient is for Search alone. It lets that take over 2 s on a link whose round trips leave no time for an answer.
 	Patient bool
 	// Resume is for Watch alone. It carries on a stream that has ended, and is the Since of its last EventCurrent.
 	Resume *time.Time
+}
+
+// CallsForSuggestions reports whether the answer to a search shows that nothing matches.
+func (r Request) CallsForSuggestions(answer Answer[Post]) bool {
+	return r.Cursor == "" && len(answer.Results) == 0 && !answer.Unsettled()
 }
 
 // Answer is one page of verified results, with an account of who answered.

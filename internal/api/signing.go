@@ -76,6 +76,11 @@ func (s *signing) Search(ctx context.Context, request Request) (Answer[Post], er
 	return s.Peer.Search(ctx, request)
 }
 
+func (s *signing) Suggestions(ctx context.Context, request Request) ([]string, error) {
+	request.As = s.key
+	return s.Peer.Suggestions(ctx, request)
+}
+
 func (s *signing) Watch(ctx context.Context, request Request) iter.Seq2[Event, error] {
 	request.As = s.key
 	return s.Peer.Watch(ctx, request)

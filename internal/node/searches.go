@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"math"
 
@@ -14,10 +15,19 @@ import (
 func (n *Node) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
 	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Post], error) {
 		if request.Suggest {
-			return n.reader.Suggest(ctx, request, n.me(request))
+			return n.reader.PostsOrSuggestions(ctx, request, n.me(request))
 		}
 		return n.reader.Posts(ctx, request, n.me(request))
 	})
+}
+
+// Suggestions returns near queries that have results, best first. A peer that is busy has none.
+func (n *Node) Suggestions(ctx context.Context, request api.Request) ([]string, error) {
+	answer, err := unlessBusy(ctx, n, func(within context.Context) (api.Answer[string], error) {
+		near, err := n.reader.Suggestions(within, request, n.me(request))
+		return api.Answer[string]{Results: near, Partial: errors.Is(err, context.DeadlineExceeded)}, err
+	})
+	return answer.Results, err
 }
 
 // Trending returns the hashtags that are busy now, the busiest first.

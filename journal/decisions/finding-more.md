@@ -23,8 +23,11 @@ We had guessed that a sample would find more. It finds fewer: dropping the commo
 
 An empty answer waits for a second search. With so few posts, most searches for the hot tag plus a word are empty. A large network was not measured.
 
-So they are for people, and not for programs that poll: on by default in the HTTP API, the command and the page, and off in Go and the lab. A strained network makes none.
-A second request for them would keep the first answer quick, but every app would have to know of it.
+At first they were on by default in the HTTP API, the command and the page. We thought that a second request would be a burden, since every app must know of it.
+[The benchmark of the tail](../measurements/causes-of-the-tail.md#suggestions) then showed the price: a third of the searches for several rare words find nothing, so the wait for suggestions was most of the slowest 1%.
+
+**So the answer comes first,** and the page and the command then ask `GET /v1/suggestions`. That does not repeat the search. Those who want both at once give `suggest=true`. A strained network makes none.
+The bytes stay, since a person still gets them. [The gain](rare-words.md#each-change-by-itself) is in the wait alone.
 
 ## Trending
 

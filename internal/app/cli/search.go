@@ -67,17 +67,27 @@ Quote the whole query to keep #, " and - from the shell and from the flags.`,
 		if *follow {
 			return s.follow(ctx, me, request, *events, names)
 		}
-		request.Suggest = true
+		request.Suggest = s.json // which is one object, so they cannot follow it
 		answer, err := me.Search(ctx, request)
 		if err != nil {
 			return err
 		}
 		err = showAnswer(s, answer, func(posts []api.Post) { names.print(ctx, s, posts...) })
+		if err == nil && !s.json && request.CallsForSuggestions(answer) {
+			s.suggest(ctx, me, request)
+		}
 		if err == nil && !s.json && len(answer.Results) == 0 && strings.HasPrefix(request.Query, "@") {
 			fmt.Fprintln(s.notes, "That looked for posts that mention the name. To find the person, use 'murmur people'.")
 		}
 		return err
 	})
+}
+
+// suggest follows an answer that has been shown, so its failure is not the search's.
+func (s *session) suggest(ctx context.Context, me api.Peer, request api.Request) {
+	if near, _ := me.Suggestions(ctx, request); len(near) > 0 {
+		fmt.Fprintf(s.notes, "These have results: '%s'.\n", text.Printable(strings.Join(near, "', '")))
+	}
 }
 
 func peopleCommand() *cobra.Command {
@@ -142,9 +152,6 @@ func showAnswer[T any](s *session, answer api.Answer[T], printResults func([]T))
 			fmt.Fprintf(s.notes, "Left out because you have muted them: %s.\n", text.Printable(strings.Join(answer.Muted, ", ")))
 		} else if len(answer.Results) == 0 && !answer.Partial {
 			fmt.Fprintln(s.notes, "Nothing matches.")
-		}
-		if len(answer.Suggestions) > 0 {
-			fmt.Fprintf(s.notes, "These have results: '%s'.\n", text.Printable(strings.Join(answer.Suggestions, "', '")))
 		}
 		fmt.Fprintf(s.notes, "%s in %.0f ms. Shards: %s.\n", count(len(answer.Results), "result"), answer.TookMS, describeShards(answer.Shards))
 		until, gap := answer.Gap()

@@ -14,7 +14,7 @@ const (
 	// maxPreparing bounds the cores that strangers keep busy, since a new key's first write has its work done here.
 	maxPreparing    = 4
 	preparePatience = 20 * time.Second
-	// maxSuggesting bounds the searches that may each become nine.
+	// maxSuggesting bounds the requests for suggestions, which are up to eight searches each.
 	maxSuggesting = 2
 )
 
@@ -49,6 +49,14 @@ func (t thrifty) Search(ctx context.Context, request api.Request) (api.Answer[ap
 	who, _ := ctx.Value(callerKey{}).(caller)
 	t.callers.charge(who, unpaid)
 	return answer, err
+}
+
+func (t thrifty) Suggestions(ctx context.Context, request api.Request) ([]string, error) {
+	if !t.suggesting.TryAcquire(1) {
+		return nil, nil
+	}
+	defer t.suggesting.Release(1)
+	return t.Peer.Suggestions(ctx, request)
 }
 
 func (t thrifty) Prepare(ctx context.Context, write api.Write) (prepared api.Prepared, err error) {

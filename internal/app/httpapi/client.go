@@ -151,7 +151,10 @@ func (c *Client) SetProfile(ctx context.Context, draft api.ProfileDraft) (api.Pr
 
 // Search implements api.Peer.
 func (c *Client) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
-	query := pageQuery(request) + "&suggest=" + strconv.FormatBool(request.Suggest)
+	query := pageQuery(request)
+	if request.Suggest {
+		query += "&suggest=true"
+	}
 	if request.Patient {
 		query += "&patient=true"
 	}

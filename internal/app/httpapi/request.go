@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 	"unicode/utf16"
@@ -120,7 +119,6 @@ func readPageRequest(r *http.Request) (api.Request, error) {
 			return api.Request{}, api.Errorf(api.ErrInvalid, "limit must be a number from 1 to %d", api.MaxLimit)
 		}
 	}
-	request.Suggest = slices.Contains(routeInputs[r.Pattern].parameters, "suggest")
 	flags := map[string]*bool{"unmuted": &request.Unmuted, "suggest": &request.Suggest, "patient": &request.Patient}
 	for name, flag := range flags {
 		if !values.Has(name) {

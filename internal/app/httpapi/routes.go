@@ -22,6 +22,7 @@ func (h *handler) peerRoutes() map[string]Route {
 		"GET /v1/posts/{id}":               h.receipt,
 		"DELETE /v1/posts/{id}":            h.deletePost,
 		"GET /v1/search":                   paged(h.Peer.Search),
+		"GET /v1/suggestions":              h.suggestions,
 		"GET /v1/trending":                 paged(h.Peer.Trending),
 		"PUT /v1/profile":                  withBody(h.setProfile),
 		"PATCH /v1/profile":                withBody(h.changeProfile),

@@ -186,3 +186,10 @@ func openScripted(t *testing.T, peer *scriptedPeer) *tab {
 func (*scriptedPeer) Trending(context.Context, api.Request) (api.Answer[api.Trend], error) {
 	return api.Answer[api.Trend]{}, nil
 }
+
+// Suggestions gives those of the scripted answer.
+func (p *scriptedPeer) Suggestions(ctx context.Context, request api.Request) ([]string, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.answers[request.Query].Suggestions, ctx.Err()
+}

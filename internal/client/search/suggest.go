@@ -10,18 +10,15 @@ import (
 	"github.com/murmur-search/murmur/internal/data/text"
 )
 
-// Near queries get twice the time that the search took, or minSuggesting.
+// minSuggesting is the time that near queries get on a quick link. One that has a result mostly shows it in one round.
 const minSuggesting = 500 * time.Millisecond
 
-// Suggest is Posts. If that surely finds nothing it adds the near queries that do, unless the network is in trouble.
-func (r *Reader) Suggest(ctx context.Context, request api.Request, me Me) (api.Answer[api.Post], error) {
-	start := time.Now()
-	answer, err := r.Posts(ctx, request, me)
-	if err != nil || len(answer.Results) > 0 || answer.Unsettled() || request.Cursor != "" || r.inTrouble() {
-		return answer, err
+// Suggestions returns the near queries that have results. There are none while the network is in trouble.
+func (r *Reader) Suggestions(ctx context.Context, request api.Request, me Me) ([]string, error) {
+	if _, err := parseSearch(request.Query); err != nil || r.inTrouble() {
+		return nil, err
 	}
-	took := time.Since(start)
-	within, cancel := r.inTime(ctx, min(max(2*took, minSuggesting), Deadline-took))
+	within, cancel := r.inTime(ctx, min(max(stuckTrips*r.Endpoint.TypicalRTT(), minSuggesting), Deadline))
 	defer cancel()
 	count := func(term string) int { return int(r.Sample.Count(SampleKey(shard.Word(term).Shard.Home))) }
 	near := text.Near(request.Query, count)
@@ -34,11 +31,25 @@ func (r *Reader) Suggest(ctx context.Context, request api.Request, me Me) (api.A
 		})
 	}
 	tries.Wait()
+	var suggestions []string
 	for i, query := range near {
 		if found[i] {
-			answer.Suggestions = append(answer.Suggestions, query)
+			suggestions = append(suggestions, query)
 		}
 	}
+	return suggestions, ctx.Err()
+}
+
+// PostsOrSuggestions is Posts, and adds suggestions to an answer that calls for them, within the same 2 s.
+func (r *Reader) PostsOrSuggestions(ctx context.Context, request api.Request, me Me) (api.Answer[api.Post], error) {
+	start := time.Now()
+	answer, err := r.Posts(ctx, request, me)
+	if err != nil || !request.CallsForSuggestions(answer) {
+		return answer, err
+	}
+	within, cancel := context.WithDeadline(ctx, start.Add(Deadline))
+	defer cancel()
+	answer.Suggestions, _ = r.Suggestions(within, request, me) // only time can run out, and what was found by then stands
 	answer.TookMS = millisecondsSince(start)
 	return answer, ctx.Err()
 }

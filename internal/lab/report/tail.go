@@ -78,38 +78,33 @@ func (t tracer) sampledSearch(out check.Outcome) SampledSearch {
 	}
 	var op history.Op
 	var calls []history.Call
-	suggested := false
 	if search := out.Search; search != nil {
 		op, calls, s.Query, s.Results = search.Op, search.Answer.Calls, search.Query, len(search.Answer.Results)
-		suggested = search.Suggest && s.Results == 0 && !out.Partial && !out.Later
 	} else if lookup := out.Lookup; lookup != nil {
 		op, calls, s.Query, s.Results = lookup.Op, lookup.Answer.Calls, lookup.Query, len(lookup.Answer.Results)
 	}
 	for _, c := range calls {
 		s.Calls = append(s.Calls, c.Method+" "+t.trip(op, c))
 	}
-	s.Cause = causeOfWait(out.Path, suggested, t.members[out.Peer].Delay)
+	s.Cause = causeOfWait(out.Path, t.members[out.Peer].Delay)
 	return s
 }
 
 // The causes of a slow search. It has the first that applies.
 const (
-	suggestions = "suggestions"
-	manyRounds  = "3+ rounds"
-	twoRounds   = "2 rounds"
-	refused     = "refused"
-	lateRelays  = "relays"
-	farReader   = "slow link"
-	latePeers   = "other"
+	manyRounds = "3+ rounds"
+	twoRounds  = "2 rounds"
+	refused    = "refused"
+	lateRelays = "relays"
+	farReader  = "slow link"
+	latePeers  = "other"
 )
 
-var causesOfWaits = []string{suggestions, manyRounds, twoRounds, refused, lateRelays, farReader, latePeers}
+var causesOfWaits = []string{manyRounds, twoRounds, refused, lateRelays, farReader, latePeers}
 
-func causeOfWait(path history.Path, suggested bool, delay time.Duration) string {
+func causeOfWait(path history.Path, delay time.Duration) string {
 	const slowLink = 45 * time.Millisecond // one way, as 5% of the storm's are
 	switch {
-	case suggested:
-		return suggestions
 	case path.Rounds > 2:
 		return manyRounds
 	case path.Rounds == 2:

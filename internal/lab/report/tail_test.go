@@ -45,7 +45,7 @@ func TestTheTailCountsAGapAsInfiniteAndNamesMissingParts(t *testing.T) {
 	if err := PoolTail(read).WriteText(&text, 400); err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"words 1, tag MISSING", "all 2 100.00 100 infinite", "some 2.00 0.00 0.00 2.00 0.00"} {
+	for _, want := range []string{"words 1, tag MISSING", "all 2 100.00 100 infinite", "some 2.00 0.00 2.00 0.00"} {
 		if !strings.Contains(strings.Join(strings.Fields(text.String()), " "), want) {
 			t.Errorf("no %q in\n%s", want, &text)
 		}

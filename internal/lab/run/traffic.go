@@ -1,6 +1,7 @@
 package run
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -120,11 +121,19 @@ func (c client) send(request workload.Request) {
 	c.weight = request.Weight
 	switch request.Kind {
 	case workload.Search:
-		page.Suggest = c.Settings.Suggestions && !request.Bare
 		if request.Pages > 0 {
 			c.readPages(request.Due, request.Query+datesOf(request), request.Pages)
-		} else if page.Cursor = c.search(request.Due, page, "").Answer.Next; request.PageOn && page.Cursor != "" {
+			return
+		}
+		first := c.search(request.Due, page, "")
+		isEmpty := first.Err == "" && len(first.Answer.Results) == 0 && !first.Answer.Partial
+		if page.Cursor = first.Answer.Next; request.PageOn && page.Cursor != "" {
 			c.search(c.now(), page, "")
+		} else if isEmpty && c.Settings.Suggestions && !request.Bare {
+			c.call(c.now(), func(ctx context.Context, s *fleet.Session) error {
+				_, err := s.Client.Suggestions(ctx, page)
+				return err
+			})
 		}
 	case workload.People:
 		if page.Cursor = c.lookUp(request.Due, page, "").Answer.Next; request.PageOn && page.Cursor != "" {

@@ -80,6 +80,12 @@ func TestAnEmptyAnswerSuggestsNearQueriesThatHaveResults(t *testing.T) {
 			if !slices.Equal(got.Suggestions, want) || len(got.Results) != len(plain.Results) || plain.Suggestions != nil {
 				t.Errorf("%q: %d results, and the suggestions %q; want %q", query, len(got.Results), got.Suggestions, want)
 			}
+			if len(plain.Results) > 0 {
+				continue
+			}
+			if near := Must(phone.Suggestions(w.Ctx, api.Request{Query: query})); !slices.Equal(near, want) {
+				t.Errorf("%q: asked afterwards, the suggestions are %q; want %q", query, near, want)
+			}
 		}
 		Must(0, phone.SetMuted(w.Ctx, Must(w.Peers[0].Identities(w.Ctx))[0].Key, true))
 		if got := Must(phone.Search(w.Ctx, api.Request{Query: "email", Suggest: true})); got.Suggestions != nil {

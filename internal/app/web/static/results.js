@@ -41,6 +41,7 @@ function isInView(card) {
 export class Results {
   #loading = null; // the controller of the pages on their way
   #live = null; // that of the stream
+  #suggesting = null; // and that of the suggestions
   #isSkipping = false; // the stream leaves posts out, and says so
   #retry = { timer: 0, ms: firstRetryMs };
   #stale = false; // something has changed since the pages on their way were asked for
@@ -53,6 +54,7 @@ export class Results {
   #overgrown = false; // there are more new posts than the list takes
   #cards = new Map(); // by id
   #answer = null; // the latest page
+  #suggestions = null; // near queries, once they have come for an empty answer
   #gaps = false; // some page lacked a shard
   #isUnsure = false; // it keeps a post that the last answer lacked, and need not have held yet
   #isCutShort = false; // the page that the member last asked for ran out of time
@@ -87,6 +89,7 @@ export class Results {
     if (!this.#isFromBefore) this.#leftAt = Date.now();
     this.#place = { scroll: scrollY, focus: list.contains(document.activeElement) ? document.activeElement : null };
     this.#loading?.abort();
+    this.#suggesting?.abort();
     this.#loading = null;
     clearTimeout(this.#retry.timer);
     this.#stopLive();
@@ -201,10 +204,11 @@ export class Results {
 
   #startAfresh() {
     this.#loading?.abort();
+    this.#suggesting?.abort();
     this.#stopLive();
     this.#held.clear();
     [this.#results, this.#asked, this.#overgrown, this.#gaps] = [[], 0, false, false];
-    this.#loading = this.#answer = this.#oldest = this.#failure = null;
+    this.#loading = this.#answer = this.#oldest = this.#failure = this.#suggestions = null;
   }
 
   #request() {
@@ -249,14 +253,29 @@ export class Results {
     const { path, query } = this.#request();
     if (first) query.q = `until:${new Date(Date.parse(first.time) + 1).toISOString()} ${query.q}`;
     const [date, moment] = [Date.now(), performance.now()];
-    // Suggestions cost searches, so a list that is read again asks for them only if it has some to check.
-    const isRepeat = path === "/v1/search" && this.#answer?.results.length === 0 && !this.#answer.partial && !this.#answer.suggestions?.length;
-    const answer = await call("GET", path, { query: { ...query, ...(cursor && { cursor }), ...(isRepeat && { suggest: false }) }, signal });
+    const answer = await call("GET", path, { query: { ...query, ...(cursor && { cursor }) }, signal });
+    if (path === "/v1/search" && !cursor && !first) this.#suggest(answer, query);
     for (const result of answer.results) {
       if (this.kind === "people") remember(result.key, result, moment);
       else noteFound(result.id, date);
     }
     return answer;
+  }
+
+  /**
+   * Asks for near queries once an empty answer is shown. They cost searches, so a list that is read again only checks those that it has.
+   * @param {{results: object[], partial: boolean, lost?: boolean}} answer
+   * @param {{q: string, as: string}} query
+   */
+  async #suggest(answer, query) {
+    this.#suggesting?.abort();
+    const { signal } = (this.#suggesting = new AbortController());
+    if (answer.results.length > 0 || isUnsettled(answer)) return void (this.#suggestions = null);
+    if (this.#suggestions?.length === 0) return;
+    const { suggestions = null } = await call("GET", "/v1/suggestions", { query, signal }).catch(() => ({}));
+    if (signal.aborted) return;
+    this.#suggestions = suggestions;
+    this.draw();
   }
 
   /** Draws the outcome of a load, and asks again if that may since have become better. */
@@ -337,7 +356,7 @@ export class Results {
       arrange(list, [...this.#cards.values()], byId("summary"));
       if (this.#failure) showFailure(this.#failure);
       else if (this.#isVeiled) clearAccount();
-      else summarize({ kind, query: this.query, shown: shown.length, answer: this.#answer, gaps: this.#gaps, isHolding: held > 0 || this.#overgrown });
+      else summarize({ kind, query: this.query, shown: shown.length, answer: this.#answer, suggestions: this.#suggestions, gaps: this.#gaps, isHolding: held > 0 || this.#overgrown });
     });
     offer(byId("newer"), this.#overgrown ? "Show new posts" : held > 0 && `Show ${count(held, "new post")}`);
     if (this.#failure) offer(byId("more"), this.#failure.code !== "invalid" && "Try again");

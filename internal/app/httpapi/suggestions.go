@@ -1,0 +1,28 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/murmur-search/murmur/internal/api"
+)
+
+type suggestionsReply struct {
+	Suggestions []string `json:"suggestions"`
+}
+
+func (h *handler) suggestions(r *http.Request) (int, any, error) {
+	request, err := readPageRequest(r)
+	if err != nil {
+		return 0, nil, err
+	}
+	near, err := h.Peer.Suggestions(r.Context(), request)
+	return http.StatusOK, suggestionsReply{orEmpty(near)}, err
+}
+
+// Suggestions implements api.Peer.
+func (c *Client) Suggestions(ctx context.Context, request api.Request) ([]string, error) {
+	query := pageQuery(api.Request{Query: request.Query, As: request.As, Unmuted: request.Unmuted})
+	reply, err := Call[suggestionsReply](ctx, c, http.MethodGet, "/v1/suggestions?"+query, nil)
+	return reply.Suggestions, err
+}
