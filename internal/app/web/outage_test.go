@@ -98,7 +98,7 @@ func TestASuggestionGoesWithItsLastResult(t *testing.T) {
 	peer.setAnswer("ferry", api.Answer[api.Post]{Shards: []api.ShardAnswer{{Term: "again", State: api.Responded}}})
 	page.askAgain()
 	page.sees("#shards", "again")
-	page.want(`!document.querySelector("#suggestions a")`)
+	page.until(`!document.querySelector("#suggestions a")`)
 }
 
 func TestAFirstPostLeadsToItsThread(t *testing.T) {

@@ -63,20 +63,20 @@ func TestEachPartOfTheTailIsCheckedAndWeighed(t *testing.T) {
 	}
 }
 
-func TestAnEmptyAnswerWaitsForSuggestions(t *testing.T) {
+func TestSuggestionsFollowAnEmptyAnswer(t *testing.T) {
 	t.Parallel()
-	lookups := func(setting string) (most int) {
+	cost := func(setting string) (mostLookups int, bytes report.Number) {
 		s := small(t, "calm", "peers=30", "for=10s", "idle=0s", "data=2", "words=4", "load=4", "audit=off", "cold=on",
 			setting)
-		for _, search := range mustPass(t, s).Searches {
-			if len(search.Answer.Results) == 0 {
-				most = max(most, search.Answer.Path.Lookups)
-			}
+		record := mustPass(t, s)
+		for _, search := range record.Searches {
+			mostLookups = max(mostLookups, search.Answer.Path.Lookups)
 		}
-		return most
+		return mostLookups, report.New(record).Ledger.Search.Bytes
 	}
-	if with, without := lookups("suggestions=on"), lookups("suggestions=off"); with < 2*without {
-		t.Errorf("an empty answer made up to %d lookups with suggestions, and %d without", with, without)
+	lookups, bytes := cost("suggestions=on")
+	if bare, bareBytes := cost("suggestions=off"); lookups >= 2*bare || bytes < 1.5*bareBytes {
+		t.Errorf("with suggestions, up to %d lookups and %.0f bytes; without, %d and %.0f", lookups, bytes, bare, bareBytes)
 	}
 }
 

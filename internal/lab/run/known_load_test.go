@@ -25,30 +25,30 @@ func TestKnownBugAHotTagIsFlaggedAmongStallsAndNaps(t *testing.T) {
 	knownbug.InOneOf(t, 12, func(t *testing.T) error {
 		return flagsUpTo(t, 25, judge(t, "flare", "seed=3", "peers=150", "upload=300", "for=14s", "load=0.05",
 			"surges=#b01 1s 14s 150 10", "stalls=5%", "sleepers=15%", "nightfall=on",
-			"full-tables=off", "data=0", "warmup=10s", "settle=1s", "suggestions=off"))
+			"full-tables=off", "data=0", "warmup=10s", "settle=1s"))
 	})
 }
 
 // The lab's crowd, scaled down: a search a second for each peer, and just enough posts for lanes.
 func TestKnownBugACrowdWithLanesIsFlaggedAmongStallsAndNaps(t *testing.T) {
 	knownbug.InOneOf(t, 10, func(t *testing.T) error {
-		return flagsUpTo(t, 10, judgeSmallCrowd(t, "suggestions=off"))
+		return flagsUpTo(t, 10, judgeSmallCrowd(t))
 	})
 }
 
 // A new tag's first searches find nothing, and each then searches again, while its home is swamped.
 func TestSuggestionsDoNotSwampANewTag(t *testing.T) {
-	r := judgeSmallCrowd(t, "suggestions=on")
+	r := judgeSmallCrowd(t)
 	expectOnlyLateWrites(t, r)
 	if 100*r.Answers.Partial > 15*r.Answers.Timed {
 		t.Errorf("%d of %d answers are flagged", r.Answers.Partial, r.Answers.Timed)
 	}
 }
 
-func judgeSmallCrowd(t *testing.T, setting string) *report.Report {
+func judgeSmallCrowd(t *testing.T) *report.Report {
 	t.Helper()
 	return judge(t, "crowd", "seed=1", "peers=60", "for=8s", "surges=#b01 1s 8s 60 45",
-		"full-tables=off", "warmup=5s", "settle=1s", setting)
+		"full-tables=off", "warmup=5s", "settle=1s")
 }
 
 // flagsUpTo is overOnePercentFlagged, and fails the test on a wrong answer or over so many percent of flags.
