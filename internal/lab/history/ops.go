@@ -191,10 +191,8 @@ type Search struct {
 	Probe string
 	// Occasion is set if the search is not one of the ordinary traffic.
 	Occasion Occasion
-	// Suggest says that it waited for suggestions if it found nothing.
-	Suggest bool
-	Weight  Weight
-	Answer  Answer[Post]
+	Weight   Weight
+	Answer   Answer[Post]
 }
 
 // Weight says which searches of a full-size network a sampled one stands for. It is zero for any other.

@@ -62,7 +62,7 @@ func (c client) identity(ctx context.Context, session *fleet.Session, author int
 func (c client) search(due time.Duration, request api.Request, probe string) history.Search {
 	entry := history.Search{
 		Query: request.Query, Limit: request.Limit, Cursor: request.Cursor, Probe: probe, Occasion: c.occasion,
-		Suggest: request.Suggest, Weight: c.weight,
+		Weight: c.weight,
 	}
 	op, calls, bytes := c.tracedCall(due, func(ctx context.Context, s *fleet.Session) error {
 		answer, err := s.Client.Search(ctx, request)

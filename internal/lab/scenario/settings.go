@@ -179,7 +179,7 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(count{&s.LongList}, "long-list", "postings in each of those lists")
 	f.Var(count{&s.Import}, "import", "backdated posts published through the API during the traffic; 5% are deleted")
 	f.Var(count{&s.Words}, "words", "if not 0, the only traffic is searches of this many words")
-	f.Var(toggle{&s.Suggestions}, "suggestions", "an empty answer waits for suggestions, as it does in the API by default")
+	f.Var(toggle{&s.Suggestions}, "suggestions", "a request for suggestions follows an empty answer, as on the page")
 	f.Var(toggle{&s.Burst}, "burst", "one author publishes three times the rate at once")
 
 	f.Var(share{&s.Either, 1}, "either", "share of ordinary searches that join words with OR")
