@@ -41,6 +41,19 @@ At first the vote carried the halves themselves, 400 bytes more. In the test of 
 Three other suspects were blamed first. Switching each off in turn found it, as without the halves six runs flagged one search in all. A root has the records, so it now adds the halves itself.
 That a root can stay without records for ten seconds is older than this change, and was not traced.
 
+## Six votes
+
+Five liars pass the rule above, so we also tried the next bound: six votes prove a page, a ballot has up to seven, and a reader of four or five asks the others. That is two constants.
+
+| | Wrong, of 500 among five liars | Flagged in the storm, seeds 1 and 2 | The hot tag's p95, ms |
+|---|--:|--:|--:|
+| Five votes | 485 | 15, 46 | 256, 258 |
+| Six | 21 | 24, 53 | 283, 271 |
+
+It is no fix. The 21 are readers whose two honest holders were late, and six liars would win as five do now. The bound can only move: any number of votes that honest holders give beside sleepers, liars can give too.
+It flagged a quarter more answers with no liar at work, since one query in four or five has two silent holders, and each of those then gets the whole crowd's requests as it wakes. That is our reading of the flags, which were not traced.
+And it would not lower a hot page's odds much. Five hostile holders are 7e-6 of the queries at 5%, and four lying contacts, below, are up to 9e-5. So it was not taken.
+
 ## What is left
 
 - Five hostile holders and a relay win at any time (`…FiveHoldersAndARelay…`). The share of hot queries that can be fooled falls from 2e-4 to 7e-6 at 5% hostile peers, and from 3e-2 to 5e-3 at 20% (computed).
