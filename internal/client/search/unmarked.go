@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -31,20 +32,25 @@ func (g *gather) unmarked(page *wire.Page) unmarkedPage {
 	}
 }
 
-// marks returns those that the page implies for what a pool knows.
+// marks returns those that the page implies for what a pool knows. A profile is spared by any version that the page
+// lists, and else marked in its newest, which this peer may have seen elsewhere.
 func (u unmarkedPage) marks(p *pool) (marks []wire.Mark) {
-	var lacked []*posting.Record
+	lacked := map[posting.ID]*posting.Record{}
 	p.mu.Lock()
-	for ref, r := range p.known {
-		newest := p.newest[r.ID].Record
-		if u.spans(r.ID) && !slices.Contains(u.listed, ref) && (newest == nil || newest == r) {
-			lacked = append(lacked, r)
+	for _, r := range p.known {
+		if u.spans(r.ID) {
+			lacked[r.ID] = cmp.Or(p.newest[r.ID].Record, r)
+		}
+	}
+	for _, ref := range u.listed {
+		if r := p.known[ref]; r != nil {
+			delete(lacked, r.ID)
 		}
 	}
 	p.mu.Unlock()
-	for _, r := range lacked {
+	for id, r := range lacked {
 		if p.matcher.Match(r) && !p.isBeyondHorizon(r) {
-			marks = append(marks, wire.MarkOf(r.ID))
+			marks = append(marks, wire.MarkOf(id))
 		}
 	}
 	return marks

@@ -18,7 +18,7 @@ const (
 	MaxDoubted = 128
 	// FewShadows is the number of shadows that a page gives in full without being asked.
 	FewShadows = 3
-	// FewMarks is the number of tombstones after which a page of posts is Unmarked.
+	// FewMarks is the number of shadows after which a page is Unmarked.
 	FewMarks = 16
 )
 

@@ -32,7 +32,7 @@ func nearest(tx store.Reader, read *wire.Read, matcher *shard.Matcher, e *effort
 		} else {
 			shadows++
 		}
-		if !e.spend(matcher.RankWork(record)) || shadows == wire.MaxPageMarks || len(matches)+shadows == shard.SmallCapacity {
+		if !e.spend(matcher.RankWork(record)) || len(matches)+shadows == shard.SmallCapacity {
 			ranked.Low = id
 		}
 		return ranked.Low == read.Low

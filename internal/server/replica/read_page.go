@@ -156,7 +156,7 @@ func (m *pageMaker) addShadow(id posting.ID, record []byte) {
 	if m.shaded = append(m.shaded, id); len(m.shadows) < wire.FewShadows {
 		m.shadows = append(m.shadows, record)
 	}
-	if len(m.shaded) == wire.FewMarks && m.read.Shard.Content() == shard.Posts {
+	if len(m.shaded) == wire.FewMarks {
 		m.Unmarked.End = m.shaded[0].Order() + 1
 		if m.read.Shard.IsLane() { // a rival may have the posts among these tombstones
 			m.Unmarked.End = id.Order() + 1
@@ -169,8 +169,8 @@ func (m *pageMaker) addShadow(id posting.ID, record []byte) {
 	}
 }
 
-// wantsTombstones reports whether the page must show those between two IDs. That an unmarked page lacks a post
-// says nothing in a range that was handed over, where a tombstone may yet be waiting to be moved.
+// wantsTombstones reports whether the page must show those between two IDs. That an unmarked page lacks a record
+// says nothing in a range that was handed over, where a shadow may yet be waiting to be moved.
 func (m *pageMaker) wantsTombstones(low, high posting.ID) bool {
 	return m.read.Limit > 0 && (m.Unmarked.IsZero() || m.overlap(m.handed, low, high))
 }
@@ -189,7 +189,8 @@ func (m *pageMaker) listShadows() {
 		return
 	}
 	for _, id := range m.shaded {
-		if id.Order() >= m.Unmarked.End || id.Order() > m.settled || m.overlap(m.Handovers, id, id) {
+		isNew := m.read.Shard.Content() == shard.Posts && id.Order() > m.settled
+		if id.Order() >= m.Unmarked.End || isNew || m.overlap(m.Handovers, id, id) {
 			m.Marks = append(m.Marks, wire.MarkOf(id))
 		}
 	}
