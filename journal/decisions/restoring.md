@@ -1,5 +1,7 @@
 # A side that retired the rest publishes its records anew
 
+Replicas now [copy what three returners show](copying-from-returners.md), and this is left for what fewer do.
+
 **Problem.** Two losses had only been read from the code: a hand-over of three members that had retired the rest, among over 24, and some posts of a minority that retired members who still ran.
 We took the first for a gap in the rule for [seals](seals.md). A test showed one cause for both, and far more loss.
 
@@ -35,7 +37,7 @@ A refused post stays out, since no other peer ever sees its signature. A modifie
 
 **Wrong guesses.** Taking one record at a time restored 11 a minute, since each takes about two seconds and loans are given for a third of each period. Four at a time fill the pace.
 By the code, a search cannot tell whether a term lacks a record, since it shows what the survivor holds as a standby. So both the peer and the gate ask the replicas by an offer.
-A peer that returned to a network which had started over first counted as one of that side, and restored what it should not have had (`TestOneThatReturnsToNewcomersCannotPlantAPost`). Only one that was seated there does now.
+A peer that returned to a network which had started over first counted as one of that side, and restored what it should not have had (`TestOneThatReturnsToNewcomersCannotPlantAPostPastTheRate`). Only one that was seated there does now.
 
 **Result.** With 12 and 28 members, with and without two crashes, all 70 posts are found eight minutes after the sides meet.
 
@@ -73,7 +75,7 @@ A peer that has only copied the post notes nothing, since it may do so after a p
 
 ## Left
 
-- Answers lacked the records, unflagged, until they were restored. [Most are now flagged](../bugs/cuts/restoring-is-unflagged.md).
+- Answers lacked the records, unflagged, until they were restored. [Most are now flagged](../replaced/restoring-is-unflagged.md).
 - Anybody who gets hold of such records can take their author's loans and deliver nothing.
 
 **Tests.** `TestWhatThreeSavedAfterRetiringTheRestIsFoundOnceOneOfThemMeetsThose`, `TestASideThatRetiredTheRestBringsItsProfilesAndNoDeletedPost`,
