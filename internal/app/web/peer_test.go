@@ -188,8 +188,8 @@ func (*scriptedPeer) Trending(context.Context, api.Request) (api.Answer[api.Tren
 }
 
 // Suggestions gives those of the scripted answer.
-func (p *scriptedPeer) Suggestions(ctx context.Context, request api.Request) ([]string, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.answers[request.Query].Suggestions, ctx.Err()
+func (s *scriptedPeer) Suggestions(ctx context.Context, request api.Request) ([]string, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.answers[request.Query].Suggestions, ctx.Err()
 }
