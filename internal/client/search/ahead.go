@@ -35,22 +35,48 @@ func (s *scan) firstTicket(ctx context.Context) (ticket *wire.Ticket) {
 	return ticket
 }
 
-// letterSlack is the time that the pages take to leave a holder and a contact.
-const letterSlack = 20 * time.Millisecond
+const (
+	// letterSlack is the time that the pages take to leave a holder and a contact.
+	letterSlack = 20 * time.Millisecond
+	// readTime is how long a read should take even if its letters fail. See journal/decisions/rare-words.md.
+	readTime = 280 * time.Millisecond
+)
+
+// lastCall is when a request must leave, to be answered or late within readTime. A quick reader has had its letters
+// by then. A slow one has no time to wait for them, and spends bytes instead.
+func (g *gather) lastCall() time.Time {
+	began := g.plannedAt
+	if routes := g.Routes(); len(routes) > 0 && !routes[0].Local {
+		began = routes[0].Began
+	}
+	return began.Add(readTime - g.TimeToAnswer())
+}
 
 // expectLetters lets a letter answer the first call to each holder, and holds that call back if a contact has said
 // that one is coming. No contact can make the reader wait longer than its own request would take.
 func (g *gather) expectLetters(calls []quorum.Target) {
-	for i, to := range calls {
-		if _, expected := g.heldBack[to.ID]; expected || to.Aside {
+	for i := range calls {
+		to := &calls[i]
+		if _, called := g.heldBack[to.ID]; called || to.Aside {
 			continue
 		}
 		within := g.letterDueIn(to.Peer, to.Role)
-		if calls[i].ByLetter = within > 0 || to.Role == wire.AsReplica; calls[i].ByLetter {
-			calls[i].After = min(within, g.TimeToAnswer())
-			g.heldBack[to.ID] = calls[i].After
+		if to.ByLetter = within > 0 || to.Role == wire.AsReplica; !to.ByLetter {
+			continue
 		}
+		to.After = min(within, g.TimeToAnswer())
+		if spare := max(g.lastCall().Sub(g.Now), 0); spare < to.After && to.Role == wire.AsReplica {
+			to.After, to.Records = spare, false // the records may well be on their way
+		}
+		g.heldBack[to.ID] = heldCall{to.After, within > 0}
 	}
+}
+
+// heldCall is the first call to a peer whose letter may answer it.
+type heldCall struct {
+	by time.Duration
+	// announced says that a contact has promised the letter.
+	announced bool
 }
 
 // letterDueIn returns 0 unless a contact has started the read at a peer.

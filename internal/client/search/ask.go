@@ -29,8 +29,6 @@ const (
 	RelayedBytes = 150*vote.Most + 130*wire.FewShadows
 	// fewMatchesBytes is what one datagram earns, and enough for most queries of three words or of one whole name.
 	fewMatchesBytes = 2200
-	// longPageBytes is what two earn. Posts in some languages fill it.
-	longPageBytes = 6800
 )
 
 var errStale = errors.New("the page is too old")

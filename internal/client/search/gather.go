@@ -38,8 +38,8 @@ type gather struct {
 	received wire.Refs
 	// admitted are the holders whose latest pages are all in the pool.
 	admitted []peerid.ID
-	// heldBack is how long the first request to each peer was, because its letter was expected.
-	heldBack map[peerid.ID]time.Duration
+	// heldBack has the first call to each peer.
+	heldBack map[peerid.ID]heldCall
 
 	// direct is set once the replicas are to be asked, and followed counts the routes whose replicas have been.
 	direct   bool
@@ -61,7 +61,7 @@ type gather struct {
 }
 
 func newGather(plan readPlan, p *pool) *gather {
-	g := &gather{readPlan: plan, pool: p, heldBack: map[peerid.ID]time.Duration{}}
+	g := &gather{readPlan: plan, pool: p, heldBack: map[peerid.ID]heldCall{}}
 	g.AllSeven = plan.hurried || plan.sparing
 	g.Records, g.counsel.spare = g.sendsRecords, slices.Concat(plan.given, plan.rumoured)
 	return g

@@ -40,6 +40,7 @@ var update = flag.Bool("update", false, "rewrite the indented lines of the trans
 //
 // A read with the word marked is of a shard that has marked a post, which another has given, and by=N names the holder.
 // A page has what was asked for. One with more refers to a post that no other has, and one that is cut ends where it begins.
+// One with the word letter has what the ticket asked for.
 func TestTranscripts(t *testing.T) {
 	for _, h := range hedges {
 		if _, err := os.Stat(filepath.Join("testdata", "reads", h.name+".txt")); err != nil {
@@ -205,7 +206,7 @@ func (p *player) result(verb string, from peerid.Peer) *quorum.Result[wire.Page]
 		page.Marks = append(page.Marks, wire.MarkOf(oldPosts[0].ID))
 	}
 	for _, post := range posts {
-		if page.Floor = post.ID; to.Records {
+		if page.Floor = post.ID; to.Records || p.has("letter") && p.g.sendsRecords(to) {
 			page.Records = append(page.Records, post.Raw)
 		} else {
 			page.Refs = append(page.Refs, refOf(post))

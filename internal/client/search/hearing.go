@@ -32,10 +32,10 @@ func (g *gather) isHasty(got gathered) bool {
 // timeFor returns how long a holder is waited for. If four liars could be behind the page, that is until our own
 // request is late, since a contact can withhold its letter. Otherwise it is as long as most holders take.
 func (g *gather) timeFor(p *pagePeer, restsOnFour bool) time.Duration {
-	switch heldBack := g.heldBack[p.ID]; {
+	switch held := g.heldBack[p.ID]; {
 	case restsOnFour:
-		return heldBack + g.TimeToAnswer()
-	case heldBack > 0:
+		return held.by + g.TimeToAnswer()
+	case held.announced:
 		return min(g.Link.Typical, usualLetter)
 	}
 	return g.Link.Typical

@@ -55,6 +55,8 @@ func (g *gather) recordsDue(got gathered) bool {
 		return true
 	case !g.askedForRecords.IsZero():
 		return g.Due(g.askedForRecords.Add(g.Link.Typical))
+	case g.ahead != nil && g.Due(g.lastCall()): // all long letters go through one contact, and may fail together
+		return true
 	}
 	delivered := slices.ContainsFunc(g.Respondents(), func(p *pagePeer) bool {
 		return p.Records && hasAnswered(p) && !p.Answer.Relay && !g.isSpare(p.Target)

@@ -107,14 +107,11 @@ func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, found int
 		p.senders.Count = 3
 	default:
 		p.hurried = !s.proofs
-		p.senders.Count += uint8(btoi(src.first && link.Typical >= hurriedLink))
 	}
 	p.hurried = p.hurried || len(p.markedBy) > 0 // any of them may be a standby
 	p.replyBytes, p.briefBytes = replySizes(p.read, len(s.pool.matcher.Terms()), src.first)
 	if !padded {
 		p.replyBytes = 0
-	} else if p.senders.Count > 2 && p.replyBytes > fewMatchesBytes {
-		p.replyBytes = max(p.replyBytes, longPageBytes)
 	}
 	return p
 }

@@ -25,12 +25,10 @@ func Start(ctx context.Context, e *transport.Endpoint, lookup overlay.Asked, tic
 	if !opensPassage(ctx, e, ticket) {
 		return false
 	}
-	method := wire.AheadMethod
-	method.Spared = ticket.Senders.Count > 2
 	named := lease.Set(lookup.Holders[:min(len(lookup.Holders), ring.Replicas)]).Name()
 	for rank, holder := range lookup.Holders {
 		brief := !ticket.Senders.Has(rank)
-		method.Tell(e, holder, wire.Ahead{Ticket: *ticket, Reader: lookup.From, Named: named, Brief: brief})
+		wire.AheadMethod.Tell(e, holder, wire.Ahead{Ticket: *ticket, Reader: lookup.From, Named: named, Brief: brief})
 	}
 	return true
 }
