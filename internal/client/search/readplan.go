@@ -95,8 +95,10 @@ func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, found int
 
 	switch crowded := s.crowded || lanes > 1; {
 	case len(p.given) > 0:
-	case link.Strained || link.Thin || s.relaying:
+	case link.Thin || s.relaying || link.Strained && (crowded || !padded || s.want > hot.UsualDepth):
 		p.senders.Count = 1
+	case link.Strained: // most holders still have upload to spare, and each knows whether it has
+		p.sparing = true
 	case crowded: // a long page, or one of many lanes, is too dear to be sent twice
 		twice := padded && lanes <= someLanes && s.want <= hot.UsualDepth
 		p.senders.Count = 1 + uint8(btoi(twice))
