@@ -13,7 +13,7 @@ const (
 	// shallowDeadline is for a search that has no long list to read through.
 	shallowDeadline = 1450 * time.Millisecond
 	// In a network that is split or short of upload, work queues up. A search then ends strainMargin sooner, and so
-	// does a scan without a sure page, however slow its link.
+	// does a scan without a sure page.
 	strainMargin = 300 * time.Millisecond
 	// A scan that has no sure page after stuckAfter, and stuckTrips round trips, gives up. Hardly any get one
 	// later, and many are stuck when the network is in trouble, which is also when timers run late.
@@ -43,10 +43,17 @@ func (r *Reader) inTrouble() bool {
 	return r.Endpoint.Strained() || r.Overlay.Standing().Level == standing.Split
 }
 
+// isFar reports whether this peer's link leaves a search no time to spend on saving bytes.
+// A member's round trips are that long only when the network is overloaded.
+func (r *Reader) isFar(typical time.Duration) bool {
+	return stuckTrips*typical > stuckAfter && !r.Overlay.IsMember()
+}
+
 // stuckAt is when a search that began at start gives up on a term of which it has no sure page.
 func (r *Reader) stuckAt(start time.Time) giveUp {
 	at := r.searchEnd(start.Add(shallowDeadline))
 	at.usual = start.Add(stuckAfter)
+	at.isStrained = func() bool { return r.inTrouble() && !r.isFar(r.Endpoint.TypicalRTT()) }
 	at.slowness = func() time.Duration { return max(min(stuckTrips*r.Endpoint.TypicalRTT(), Deadline)-stuckAfter, 0) }
 	return at
 }

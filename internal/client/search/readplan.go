@@ -93,6 +93,7 @@ func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, found int
 		s.planRelays(&p)
 	}
 
+	link.Strained = link.Strained && !s.isFar(link.Typical)
 	switch crowded := s.crowded || lanes > 1; {
 	case len(p.given) > 0:
 	case link.Thin || s.relaying || link.Strained && (crowded || !padded || s.want > hot.UsualDepth):

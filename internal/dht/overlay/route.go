@@ -66,7 +66,7 @@ type RouteOptions struct {
 	Sparing bool
 	// Hurried makes a writer's lookup as quick as a search's, because all of its other work waits for this one.
 	Hurried bool
-	// Last asks one more contact, since no round trip follows in which a silent one could be replaced.
+	// Last asks two spare contacts even under strain, since no round trip follows in which a silent one could be replaced.
 	Last bool
 	// Needed, once it is closed, ends the sparing.
 	Needed <-chan struct{}
@@ -86,7 +86,7 @@ func agreeingFor(class transport.Class) int {
 // different path. The channel is closed when all paths are done or ctx ends, and need not be drained.
 func (rt *router) Route(ctx context.Context, pos ring.Position, opts RouteOptions) <-chan Route {
 	usual := agreeingFor(opts.Class)
-	if !opts.Sparing && rt.hurries(opts) {
+	if !opts.Sparing && (opts.Last || rt.hurries(opts)) {
 		usual += 1 + btoi(opts.Last) // one contact in five is asleep or frozen
 	}
 	paths := min(cmp.Or(max(opts.Paths, 0), usual), maxHops)
