@@ -114,7 +114,7 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 		"Other peers cannot reach this one, so it stores no shards. It can still search and publish.",
 		reachAdvice)
 	report(presence.ThinUplink, "thin_uplink",
-		"This connection uploads too slowly to serve others, so the peer stores no shards. It can still search and publish.",
+		"This connection is too slow to serve others, so the peer stores no shards. It can still search and publish.",
 		"Nothing, or use a quicker connection. It measures again by itself.")
 	report(presence.Rival.Addr.IsValid(), "subnet_taken",
 		fmt.Sprintf("The peer at %v stores for this subnet, and a public network takes one from each. This one stands by, and can search and publish.", presence.Rival.Addr),

@@ -47,7 +47,9 @@ func (o *Overlay) signers(pos ring.Position, goneFor time.Duration) []peerid.ID 
 
 func (o *Overlay) heardFrom(m Member, s Status) {
 	o.footing.state.Saw(m, o.clock.Elapsed())
-	o.noteTrouble(m.Peer, s)
+	if o.noteTrouble(m.Peer, s); s.Member {
+		o.noteLink(m.ID, s)
+	}
 	switch elsewhere := s.Realm != network.RealmOf(m.Addr); {
 	case !s.Member:
 	case elsewhere && s.Realm < network.NumRealms:

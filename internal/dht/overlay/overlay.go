@@ -246,7 +246,7 @@ func (o *Overlay) tableChangedQuietly() { o.view, o.footing.behind, o.unsaved.ta
 func (o *Overlay) status() Status {
 	return Status{
 		Member: o.own.member, Standing: o.level(), Size: uint32(min(o.size()+0.5, maxSize)), Wall: o.clock.Wall().UnixMilli(),
-		Realm: network.RealmOf(o.self.Addr), Doubtful: o.footing.doubtful.Load(),
+		Realm: network.RealmOf(o.self.Addr), Doubtful: o.footing.doubtful.Load(), Slow: o.ep.TypicalRTT() >= tooSlow/2,
 	}
 }
 

@@ -46,7 +46,7 @@ type reachTest struct {
 // Presence says how a peer is placed to be a member.
 type Presence struct {
 	Unreachable bool
-	// ThinUplink says that it stores nothing because its link could not carry the answers.
+	// ThinUplink says that it stores nothing because its link could not carry the answers, or not in time.
 	ThinUplink bool
 	// Realm is that of the members' addresses, and Outside says that this peer cannot send to it.
 	Realm   network.Realm
@@ -66,7 +66,7 @@ func (o *Overlay) Presence() Presence {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	r := &o.reach
-	p := Presence{Unreachable: r.Verdict() == reach.Unreachable, ThinUplink: o.uplink.tooThin, Realm: o.realm()}
+	p := Presence{Unreachable: r.Verdict() == reach.Unreachable, ThinUplink: o.uplink.isUnfit(), Realm: o.realm()}
 	if r.outside != nil && !slices.ContainsFunc(o.contacts.list, func(c *contact) bool { return c.state == healthy }) {
 		p.Realm, p.Outside, p.Walled = *r.outside, true, r.walled
 	}
@@ -251,7 +251,7 @@ func (o *Overlay) serveKnock(from peerid.Peer, req Knock) (KnockResult, error) {
 func (o *Overlay) followVerdict() bool {
 	r := &o.reach
 	v, was := r.Verdict(), reach.Verdict(r.verdict)
-	if o.uplink.tooThin {
+	if o.uplink.isUnfit() {
 		v = reach.Unreachable
 	}
 	if v == was && (!v.Stores() || r.Addr() == o.self.Addr) {

@@ -25,9 +25,13 @@ const (
 
 // uplink is the state of finding out whether our link can carry a member's answers.
 type uplink struct {
-	gauging bool
-	tooThin bool
+	// gauging and timing are set while its width and its delay are in doubt.
+	gauging, timing  bool
+	tooThin, tooSlow bool
+	heard            []heardLink
 }
+
+func (u *uplink) isUnfit() bool { return u.tooThin || u.tooSlow }
 
 // gaugeIfInDoubt has the link measured as soon as it loses or delays many messages.
 // A flood also holds up the next call of this.
@@ -48,7 +52,7 @@ func (o *Overlay) keepGauging() {
 		lowered = reading.Lowered
 		o.mu.Lock()
 		if reading.OfUsual >= returnFrom || o.size() <= ring.Replicas {
-			o.setTooThin(false)
+			o.setUnfit(&o.uplink.tooThin, false)
 		}
 		stores := o.storing()
 		o.mu.Unlock()
@@ -78,7 +82,7 @@ func (o *Overlay) liveBy(reading upload.Reading, stores bool) {
 	passes := func(p peerid.Peer) bool { return o.ep.PassesPair(o.ctx, p) }
 	for due := time.Now().Add(lasts); time.Now().Before(due); {
 		if stores && reading.Settled && reading.OfUsual < leaveBelow {
-			o.leaveIfSpared()
+			o.leaveIfSpared(&o.uplink.tooThin)
 		}
 		if !async.Sleep(o.ctx, min(upkeepTime, time.Until(due))) ||
 			reading.Lowered && !reading.Proven && slices.ContainsFunc(o.drawPartners(1), passes) {
@@ -93,14 +97,18 @@ func (o *Overlay) drawPartners(n int) []peerid.Peer {
 	return o.contacts.sample(o.rng, n)
 }
 
-func (o *Overlay) leaveIfSpared() {
-	if fellows := o.settledFellows(); fellows != nil {
-		spared := o.allStay(fellows)
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		o.baseline().EndFarewell()
-		o.setTooThin(spared)
+// leaveIfSpared sets one of the uplink's reasons to store nothing, and reports whether it has.
+func (o *Overlay) leaveIfSpared(reason *bool) bool {
+	fellows := o.settledFellows()
+	if fellows == nil {
+		return false
 	}
+	spared := o.allStay(fellows)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.baseline().EndFarewell()
+	o.setUnfit(reason, spared)
+	return spared
 }
 
 // allStay begins a farewell, and reports whether every fellow stores and has not begun one earlier.
@@ -141,10 +149,10 @@ func (o *Overlay) settledFellows() (fellows []peerid.Peer) {
 	return fellows
 }
 
-func (o *Overlay) setTooThin(tooThin bool) {
-	if tooThin != o.uplink.tooThin {
-		o.log.Info("measured whether this peer's upload is enough to store shards", "enough", !tooThin)
-		o.uplink.tooThin = tooThin
+func (o *Overlay) setUnfit(reason *bool, holds bool) {
+	if *reason != holds {
+		*reason = holds
+		o.log.Info("measured whether this peer's link is good enough to store shards", "enough", !o.uplink.isUnfit())
 		o.followVerdict()
 	}
 }

@@ -57,6 +57,7 @@ type Status struct {
 	Wall     int64          `cbor:"4,keyasint,omitzero"` // its uncorrected clock, in Unix milliseconds
 	Realm    network.Realm  `cbor:"5,keyasint,omitzero"` // of its address as a member
 	Doubtful bool           `cbor:"9,keyasint,omitzero"` // some of its ranges are partial
+	Slow     bool           `cbor:"6,keyasint,omitzero"` // its round trips are long
 }
 
 // Greet is a peer's first request to a seed.
