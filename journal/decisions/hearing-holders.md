@@ -83,7 +83,7 @@ One lookup in four has a hostile contact at 5%, and it is the first. **So hearin
 
 These rows were measured as the work went on. The first still followed one page's hand-overs, and only the second and last have roots wait longer for a fifth vote.
 Asking at once was dropped when it flagged 120 of 130 searches in a test at the edge of the holders' upload. That evidence was weak: [larger votes](four-votes.md#twins) turned out to cause the same collapse by themselves, and it was not tried again without them.
-It is the first thing to try for a shorter tail.
+[Slow readers now ask early](rare-words.md#a-last-call).
 
 Not built: a second letter through a second contact (an estimated 9 kB a search, and two hostile contacts are enough), and letting the ticket choose each holder's contact (any member can pose as one).
 
