@@ -86,18 +86,29 @@ func (p *Peer) Watch(query string, listener Listener) *Stream {
 	return &Stream{cancel}
 }
 
-func (p *Peer) serve(ctx context.Context, method, path, body string, onEvent func(name, data string)) *Reply {
-	w := &replyWriter{header: http.Header{}, status: http.StatusOK, onEvent: onEvent}
+func (p *Peer) serve(ctx context.Context, method, path, body string, onEvent func(string, string)) (reply *Reply) {
 	request, err := http.NewRequestWithContext(ctx, method, path, strings.NewReader(body))
 	switch {
 	case err != nil:
-		httpapi.WriteError(w, api.Errorf(api.ErrInvalid, "%w", err))
+		return failure(api.Errorf(api.ErrInvalid, "%w", err))
 	case onEvent == nil && request.URL.Path == livePath:
-		httpapi.WriteError(w, api.Errorf(api.ErrInvalid, "a live search has no end: use Watch"))
+		return failure(api.Errorf(api.ErrInvalid, "a live search has no end: use Watch"))
 	case p.ctx.Err() != nil:
-		httpapi.WriteError(w, api.Errorf(api.ErrUnavailable, "the peer has stopped"))
-	default:
-		p.handler.ServeHTTP(w, request)
+		return failure(api.Errorf(api.ErrUnavailable, "the peer has stopped"))
 	}
-	return &Reply{Status: w.status, Body: w.body.String()}
+	// A handler aborts a reply by a panic, which an HTTP server would catch.
+	defer func() {
+		if cause := recover(); cause != nil {
+			reply = failure(api.Errorf(api.ErrUnavailable, "the reply has broken off: %v", cause))
+		}
+	}()
+	w := &replyWriter{header: http.Header{}, status: http.StatusOK, onEvent: onEvent}
+	p.handler.ServeHTTP(w, request)
+	return w.reply()
+}
+
+func failure(err error) *Reply {
+	w := &replyWriter{header: http.Header{}}
+	httpapi.WriteError(w, err)
+	return w.reply()
 }

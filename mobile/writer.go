@@ -26,3 +26,5 @@ func (w *replyWriter) Write(piece []byte) (int, error) {
 	}
 	return len(piece), nil
 }
+
+func (w *replyWriter) reply() *Reply { return &Reply{Status: w.status, Body: w.body.String()} }
