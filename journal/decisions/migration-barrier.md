@@ -24,6 +24,12 @@ Widening that walk from unknown ids to all words made its weaknesses matter:
 - **One member could stall it or end it.** It now takes the median of a range's five replicas, and each answers only for ranges of which it has a lease.
 - **One fellow's word began it, and went round the ring.** In any network, one liar could then have flagged every search. Now only a peer without a lease heeds that word, as a newcomer is at its first poll. Its walk ends at the first step unless its neighbours are migrating too.
 
+An independent test then found both ends of the barrier wrong:
+
+- **It ended without absent holders.** A re-formed set had a lease and no old post, and said that it was done. Now a flagged range counts only at members that held it when they were upgraded. Requiring an unflagged range of everybody would have let three deaths flag the whole network.
+- **It never ended** beside an author who used the whole rate, or whose shard was flagged, since a gate then lends nothing. When a pass gains no loan, holders now file the posts under their late terms and visit those replicas, who copy what three members show.
+  That gives three members no new power, since returning ones already have it. We also weighed carrying the owed terms round the ring, so that only those stay flagged. Lists of unequal reach have no median that two liars cannot spoil.
+
 **Cost.** After an upgrade from the first four releases, all searches for words are flagged until the author with the most such posts is done: a period for each rate's worth. `brien` used to be whole meanwhile. Searches by author are not flagged.
 The fifth release's stores begin no migration, unless they have work left from it. If they all did, three hostile neighbours anywhere could flag a whole network for good at its next upgrade.
 So a network that is upgraded again in the middle of the fifth release's migration is flagged only near those stores. The changelog says to let that finish.

@@ -24,7 +24,9 @@ import (
 // by range round the ring, that none does. Each member also tells how far it has come itself, so the distance doubles.
 
 const (
-	wholeRing            = ring.Position(math.MaxUint64)
+	wholeRing = ring.Position(math.MaxUint64)
+	// A store has migrationJoined until its old posts are listed, and then migrationOwed.
+	migrationJoined      = "joined"
 	migrationOwed        = "owed"
 	migrationPolledEvery = 2 * time.Second
 )
@@ -35,6 +37,8 @@ type migration struct {
 	joined atomic.Bool
 	// listed says that the store's old posts have their notes.
 	listed atomic.Bool
+	// inherited is the first window of a run that began on an earlier release's store. It has all the old posts there.
+	inherited atomic.Pointer[spans]
 	// ahead is the length of the ring after this peer's place that is known to be migrated.
 	ahead atomic.Uint64
 	// begun, late and unchecked wake the workers for the migration itself and for the two kinds of note.
@@ -45,6 +49,9 @@ func newMigration(s store.Store) *migration {
 	m := &migration{begun: async.NewSignal(), late: async.NewSignal(), unchecked: async.NewSignal()}
 	m.active.Store(store.Peek(s, func(tx store.Reader) bool {
 		state := tx.Get(store.Meta, []byte(metakey.Migration))
+		if state != nil {
+			m.inherited.Store(new(spans))
+		}
 		return state == nil || len(state) > 0 || len(tx.Get(store.Meta, []byte(metakey.OthersCards))) > 0 || owesMigration(tx)
 	}))
 	return m
@@ -66,7 +73,7 @@ func (r *Replica) startMigration() {
 	wire.MigratedMethod.Handle(r.Endpoint, r.serveMigrated)
 	r.workers.Go(r.oweOldCards)
 	r.workers.Go(r.migrate)
-	r.workers.Go(func() { r.workOff(lateNotes, r.migration.late, r.Courier.Respell) })
+	r.workers.Go(func() { r.workOff(lateNotes, r.migration.late, r.addLateTerms) })
 	r.workers.Go(func() { r.workOff(uncheckedNotes, r.migration.unchecked, r.checkKept) })
 }
 
@@ -88,7 +95,7 @@ func (r *Replica) joinMigration() error {
 		return nil
 	}
 	err := store.UpdateFromReserve(r.Store, func(w store.Writer) error {
-		return w.Delete(store.Meta, []byte(metakey.Migration))
+		return w.Put(store.Meta, []byte(metakey.Migration), []byte(migrationJoined))
 	})
 	if err == nil && !m.joined.Swap(true) {
 		m.active.Store(true)
@@ -111,6 +118,9 @@ func (r *Replica) migrate() {
 // advanceMigration takes the next step, and reports whether that has brought it further.
 func (r *Replica) advanceMigration() bool {
 	m := r.migration
+	if window := r.table.Load().spans(); len(window) > 0 {
+		m.inherited.CompareAndSwap(nil, &window)
+	}
 	ahead := ring.Position(m.ahead.Load())
 	switch self, _ := r.Overlay.Self(); {
 	case !m.listed.Load():
@@ -164,9 +174,22 @@ func (r *Replica) serveMigrated(_ context.Context, _ peerid.Peer, from ring.Posi
 			return wholeRing, nil
 		case owes || err != nil || !m.listed.Load():
 			return 0, err
-		case member.ID == r.self:
+		case member.ID == r.self && r.hasOldPostsOf(ring.Arc{From: from - 1, To: member.Pos}):
 			return own + min(ring.Position(m.ahead.Load()), wholeRing-own), nil
 		}
 	}
 	return 0, nil
+}
+
+// hasOldPostsOf reports false if a part of an arc is new to this peer and may lack posts, as after its holders were
+// lost. Their posts may belong under any word, so the migration waits for them, or until the loss is accepted.
+func (r *Replica) hasOldPostsOf(arc ring.Arc) bool {
+	copied := spansOf(arc)
+	if inherited := r.migration.inherited.Load(); inherited != nil {
+		copied = copied.minus(*inherited...)
+	}
+	return !slices.ContainsFunc(r.table.Load().stretches, func(s stretch) bool {
+		role := r.RoleAt(s.Hi)
+		return copied.overlaps(s.span) && (role.Partial || role.Gap.Kind > wire.GapAccepted)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -104,6 +105,39 @@ func (r *Replica) noteOldPosts() error {
 	}
 	r.migration.late.Raise()
 	return r.Store.Update(markMigrating)
+}
+
+// addLateTerms makes one try at some posts, and returns those that need no other. A gate lends nothing while an author
+// uses the whole rate, or while the author's shard is flagged. So once loans get no further, the posts go by visits,
+// whose replicas copy what three holders show.
+func (r *Replica) addLateTerms(ctx context.Context, keys []shard.Key) (done []shard.Key) {
+	if done = r.Courier.Respell(ctx, keys); len(done) > 0 || ctx.Err() != nil {
+		return done
+	}
+	var copies []shard.Entry
+	var all spans
+	homes := map[shard.Key]spans{}
+	for _, key := range keys {
+		value, _ := r.stored(key)
+		if e, err := shard.Decode(key[:], value); err == nil && hasLateTerms(&e) {
+			for _, term := range shard.LateTermsOf(e.Record) {
+				home := span{Lo: term.Shard.Home, Hi: term.Shard.Home}
+				copies = append(copies, shard.Entry{Shard: term.Shard, Record: e.Record})
+				homes[key], all = homes[key].plus(home), all.plus(home)
+			}
+		}
+	}
+	if r.refile(copies) != nil {
+		return nil
+	}
+	t := r.newTour(true)
+	visited := t.pass(all)
+	for began := time.Now(); len(visited.pending) > 0 && time.Since(began) < resultKept && async.Sleep(ctx, beat); {
+		visited = t.pass(all)
+	}
+	return slices.DeleteFunc(keys, func(key shard.Key) bool {
+		return homes[key] == nil || len(homes[key].minus(visited.held...)) > 0
+	})
 }
 
 // keepOldPosts keeps copies, with notes of the work that the posts of earlier releases among them bring.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 )
 
@@ -34,10 +33,10 @@ func TestTheMigrationGoesOnWithoutTwoHolders(t *testing.T) {
 	simulate(t, 30, func(w *world) { w.check(upgradeWithoutSomeHolders(w, 2)) })
 }
 
-// The set that re-forms has no old post, and says that its range is done though it is flagged.
-func TestKnownBugTheMigrationEndsWithoutARangeWhoseHoldersAreAway(t *testing.T) {
+// The set that re-forms has no old post.
+func TestTheMigrationWaitsForARangeWhoseHoldersAreAway(t *testing.T) {
 	simulate(t, 30, func(w *world) {
-		knownbug.Always(w, func() error { return upgradeWithoutSomeHolders(w, overlay.RoutePeers) })
+		w.check(upgradeWithoutSomeHolders(w, overlay.RoutePeers))
 	})
 }
 
@@ -66,8 +65,11 @@ func TestTheMigrationEndsBesideAnAuthorAtHalfTheRate(t *testing.T) {
 }
 
 // Its gate has no slot to lend.
-func TestKnownBugAnAuthorAtTheFullRateKeepsTheMigrationFromEnding(t *testing.T) {
-	simulate(t, 8, func(w *world) { knownbug.Always(w, func() error { return migrateBesideAnAuthor(w, 4) }) })
+func TestTheMigrationEndsBesideAnAuthorAtTheFullRate(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		w.check(migrateBesideAnAuthor(w, 4))
+		w.expectFlagUntilFound("obrien", 1, time.Minute)
+	})
 }
 
 // migrateAfterDeaths asks for a word that has no voter among the dead.
@@ -89,7 +91,7 @@ func TestTheMigrationEndsAfterTwoDeaths(t *testing.T) {
 	simulate(t, 16, func(w *world) { w.check(migrateAfterDeaths(w, 2)) })
 }
 
-// A gate lends nothing while the author's shard is flagged, so one range's flag becomes that of every word.
-func TestKnownBugThreeDeathsKeepTheMigrationFromEnding(t *testing.T) {
-	simulate(t, 16, func(w *world) { knownbug.Always(w, func() error { return migrateAfterDeaths(w, 3) }) })
+// A gate lends nothing while the author's shard is flagged.
+func TestTheMigrationEndsAfterThreeDeaths(t *testing.T) {
+	simulate(t, 16, func(w *world) { w.check(migrateAfterDeaths(w, 3)) })
 }
