@@ -19,6 +19,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/network"
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/client/heavy"
 	"github.com/murmur-search/murmur/internal/dht/clock"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/disk/metakey"
@@ -267,6 +268,8 @@ type Prepared struct {
 	// is a replica or standby.
 	Member bool
 	Rand   *rand.Rand
+	// Counts, if set, spare it fetching a map of heavy terms.
+	Counts heavy.Counts
 	// RTT, if set, gives the round trip to a member.
 	RTT func(peerid.Peer) time.Duration
 }
@@ -276,6 +279,9 @@ func Prepare(st store.Store, p Prepared) error {
 	return st.Update(func(w store.Writer) error {
 		peer := peerid.Peer{ID: peerid.ID(p.Key[ed25519.SeedSize:]), Addr: p.Addr}
 		err := cmp.Or(self{key: p.Key, rules: p.Rules}.put(w), overlay.Prepare(w, p.Roster, peer, p.Rand, p.RTT))
+		if p.Counts != "" {
+			err = cmp.Or(err, heavy.Prepare(w, p.Counts, time.Now()))
+		}
 		if err != nil || !p.Member {
 			return err
 		}

@@ -35,7 +35,7 @@ The first four rows are prototypes on 1,000 peers, for one word.
 - **Letters are no calls.** They have their own kind of packet, which names the sender, and nothing is resent. So a page may come before its route, and the code for calls is untouched.
 - **The set.** A reply leaves out the set if it is the one that the request named, and here the contact names it. A liar could have had honest holders vouch for a false one. The letter repeats the name.
 - **Tokens last for hours,** come from the peer's key, and are kept with the contact. A full-size peer checks each of its 900 contacts every two hours, so it has a token of each. The lab's prepared tables have them too.
-- **Two terms at once** when counts are close. A reader without a sample cannot know, so each term's contacts decide by theirs.
+- **Two terms at once** when counts are close. A reader without a sample cannot know, so each term's contacts decide by theirs. [The map](map-of-heavy-terms.md) has replaced this.
 
 ## Each change by itself
 

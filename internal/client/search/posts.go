@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// MaxContenders is the number of a query's terms whose shards may be asked.
-	MaxContenders = 4
+	// maxContenders is the number of a query's terms whose shards may be asked.
+	maxContenders = 4
 	// minHedge keeps a fast network from asking a second term at every hiccup, which would flag the answer.
 	minHedge = 150 * time.Millisecond
 )
@@ -27,8 +27,10 @@ const (
 // contender is a term whose shard could answer the query.
 type contender struct {
 	shard.Term
-	count int
-	scan  *scan
+	// level is its count on the map. hasFlared says that it has none, but has lanes or a crowd.
+	level     int
+	hasFlared bool
+	scan      *scan
 	// needed tells the lookup that its routes are now waited for.
 	needed func()
 	// advice is that of the first route.
@@ -266,9 +268,9 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 }
 
 // isCloseRace reports whether the second term may have the shorter list.
-// A hashtag can be common now and have no past, and close counts are mostly noise.
+// A hashtag can be common now and have no past, and the map says nothing of a rare word.
 func isCloseRace(contenders []*contender) bool {
-	return len(contenders) > 1 && (isHashtag(contenders[1].Term) || contenders[1].count <= contenders[0].count+2)
+	return len(contenders) > 1 && (isHashtag(contenders[1].Term) || contenders[1].level == 0)
 }
 
 // prefer orders true before false.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/data/shard"
@@ -13,65 +14,64 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// rank starts the lookups of the likeliest terms and returns them, rarest first. A peer with too small a sample
-// of its own takes the counts of the first contact to answer. Those whose reads a contact starts are sent to begun.
+// mostLanesAlone is the greatest width that a search for a term by itself takes from the map. A wider term has so many
+// of those that relays serve them, and they would swamp its lanes before any contact had said so.
+const mostLanesAlone = 1
+
+// rank returns the likeliest terms, rarest first, and starts the lookups of the first two.
+// Those whose reads a contact starts are sent to begun.
 func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, all []*contender, begun chan *contender) []*contender {
-	for _, c := range all {
-		c.count = int(r.Sample.Count(SampleKey(c.Shard.Home)))
-	}
-	slices.SortStableFunc(all, byRarity)
-	all = all[:min(len(all), MaxContenders)]
-	informed, counts := len(all) == 1 || r.Sample.Large(), make(chan []uint16, len(all))
-	var errand wire.Errand
-	lookedUp := all[:min(len(all), readAtOnce)]
-	if !informed {
-		errand, lookedUp = askingForCounts(all), all
-	}
-	for i, c := range lookedUp {
-		if errand.Ticket = nil; i < readAtOnce && (!informed || !slices.ContainsFunc(all, c.losesTo)) {
+	all = r.byRarity(all)
+	first := all[0]
+	for i, c := range all[:min(len(all), 2)] {
+		var errand wire.Errand
+		// A hashtag may be crowded however rare it seems.
+		if i == 0 || isHashtag(first.Term) && first.scan.width == 0 {
 			errand.Ticket = c.scan.firstTicket(ctx)
 		}
-		if c.lookUp(ctx, work, errand, i > 0); len(all) == 1 && c.scan.relays {
+		if c.lookUp(ctx, work, errand, i > 0 && !c.hasFlared); len(all) == 1 && c.scan.relays {
 			return all
 		}
 		c.onAdvice(ctx, work, func(advice wire.Advice) {
-			if counts <- advice.Counts; advice.StartedMS > 0 && c.scan.ahead != nil {
+			if advice.StartedMS > 0 && c.scan.ahead != nil {
 				begun <- c
 			}
 		})
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(minHedge, 2*r.Endpoint.TypicalRTT()))
-	defer cancel()
-	if !informed {
-		sortByCounts(all, async.Receive(ctx, counts))
+	if first.scan.width == 0 { // or else its lanes are asked at once
+		ctx, cancel := context.WithTimeout(ctx, max(minHedge, 2*r.Endpoint.TypicalRTT()))
+		defer cancel()
+		putCrowdedSecond(ctx, all)
 	}
-	putCrowdedSecond(ctx, all)
 	return all
 }
 
-// readAtOnce is the number of homes that may be read side by side, if their counts are close.
-const readAtOnce = 2
-
-func byRarity(a, b *contender) int { return cmp.Or(a.count-b.count, len(b.Name)-len(a.Name)) }
-
-func askingForCounts(contenders []*contender) (errand wire.Errand) {
-	for i, c := range contenders {
-		errand.Terms = append(errand.Terms, SampleKey(c.Shard.Home))
-		errand.Rivals |= uint8(btoi(!isHashtag(c.Term))) << i
-	}
-	return errand
-}
-
-func sortByCounts(contenders []*contender, counts []uint16) {
-	if len(counts) == len(contenders) {
-		for i, c := range contenders {
-			c.count = int(counts[i])
+// byRarity takes the longer of two terms that the map does not tell apart for the rarer. A term that has flared comes
+// second: its home has a crowd, but its outline may end the first one's scan.
+func (r *Reader) byRarity(all []*contender) []*contender {
+	for _, c := range all {
+		weight := r.Weigh(c.Term)
+		c.level, c.hasFlared = weight.Level, weight.Level == 0 && (weight.Width > 0 || r.isRumouredTag(c.Term))
+		if !c.hasFlared && (len(all) > 1 || weight.Width <= mostLanesAlone) {
+			c.scan.width = weight.Width
 		}
-		slices.SortStableFunc(contenders, byRarity)
 	}
+	slices.SortStableFunc(all, func(a, b *contender) int {
+		return cmp.Or(prefer(b.hasFlared, a.hasFlared), a.level-b.level, len(b.Name)-len(a.Name))
+	})
+	if last := len(all) - 1; last > 1 && all[last].hasFlared {
+		all = slices.Insert(all[:last], 1, all[last])
+	}
+	return all[:min(len(all), maxContenders)]
 }
 
-// putCrowdedSecond is for a hashtag that has just flared. It is in nobody's sample, and would draw all its queries.
+// isRumouredTag goes by one contact's word, so it is only for hashtags, which are read too if the first list is long.
+func (r *Reader) isRumouredTag(t shard.Term) bool {
+	alone := wire.QueryOf(t.Shard, shard.Filter{Mode: shard.Query, Text: t.Name})
+	return isHashtag(t) && r.Rumours.Reach(alone, time.Now()) > 0
+}
+
+// putCrowdedSecond is for a hashtag that has just flared. It is not on the map, and would draw all its queries.
 func putCrowdedSecond(ctx context.Context, contenders []*contender) {
 	first := contenders[0]
 	first.needed()
@@ -106,11 +106,6 @@ func (c *contender) onAdvice(ctx context.Context, work *sync.WaitGroup, f func(w
 }
 
 func isHashtag(t shard.Term) bool { return strings.HasPrefix(t.Name, "#") }
-
-// losesTo reports whether another term is surely the better to read. A hashtag may be crowded however rare it seems.
-func (c *contender) losesTo(other *contender) bool {
-	return !isHashtag(other.Term) && IsClearlyRarer(other.count, c.count)
-}
 
 // peek passes routes on, after showing the first to see.
 func peek(ctx context.Context, work *sync.WaitGroup, routes <-chan overlay.Route, see func(overlay.Route)) <-chan overlay.Route {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/client/heavy"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/store"
@@ -31,6 +32,8 @@ type Config struct {
 	Verifier *posting.Verifier
 	// Rand must be safe for concurrent use.
 	Rand *rand.Rand
+	// Weigh says what the map of heavy terms does of one.
+	Weigh func(shard.Term) heavy.Weight
 	// Shown, if set, is told of each post that goes into an answer.
 	Shown func(*posting.Record)
 	// MayMissCrowd reports whether this peer would route by its own table to a term whose crowd it may not see.
@@ -40,8 +43,6 @@ type Config struct {
 // Reader is safe for concurrent use.
 type Reader struct {
 	Config
-	// Sample estimates how common terms are.
-	Sample Sample
 	// Rumours are of the queries that have the largest crowds.
 	Rumours hot.Rumours
 

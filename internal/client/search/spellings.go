@@ -35,12 +35,12 @@ func (r *Reader) rarestChoice(matcher *shard.Matcher, query *text.Query) [][]str
 	rarestOf := func(terms []shard.Term) rarity {
 		all := make([]rarity, len(terms))
 		for i, t := range terms {
-			all[i] = rarity{int(r.Sample.Count(SampleKey(t.Shard.Home))), len(t.Name)}
+			all[i] = rarity{r.Weigh(t).Level, len(t.Name)}
 		}
 		return slices.MinFunc(all, compare)
 	}
 	best, least := [][]string{nil}, (*rarity)(nil)
-	// A hashtag that has just flared is in nobody's sample. Only its contacts can say, and each spelling's race asks them.
+	// A hashtag that has just flared is not on the map. Only its contacts can say, and each spelling's race asks them.
 	if words := without(matcher.Terms(), isHashtag); len(words) > 0 {
 		least = new(rarestOf(words))
 	}

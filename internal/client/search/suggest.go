@@ -20,7 +20,7 @@ func (r *Reader) Suggestions(ctx context.Context, request api.Request, me Me) ([
 	}
 	within, cancel := r.inTime(ctx, min(max(stuckTrips*r.Endpoint.TypicalRTT(), minSuggesting), Deadline))
 	defer cancel()
-	count := func(term string) int { return int(r.Sample.Count(SampleKey(shard.Word(term).Shard.Home))) }
+	count := func(term string) int { return r.Weigh(shard.Word(term)).Level }
 	near := text.Near(request.Query, count)
 	found := make([]bool, len(near))
 	var tries sync.WaitGroup

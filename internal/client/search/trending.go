@@ -44,7 +44,6 @@ type survey struct {
 
 // NoteStored counts a post that this peer stores.
 func (r *Reader) NoteStored(e *shard.Entry) {
-	r.Sample.Add(e.PostTerms(), e.Shard.Home)
 	r.trends.tally.Add(e.Record.Text, e.Record.ID.Time(), r.Verifier.Now())
 }
 

@@ -76,6 +76,8 @@ const (
 
 // A member's writes and searches. A key that ends in a slash is a prefix.
 const (
+	// HeavyTerms has the map of heavy terms.
+	HeavyTerms       = "heavy-terms"
 	CheckPrefix      = "check/"
 	CheckDuePrefix   = "check-due/"
 	CheckLatePrefix  = "check-late/"

@@ -97,11 +97,8 @@ func routeLies() []routeLie {
 		{"an invented outline", func(_ lookupCall, _ *overlay.LookupReply, advice *wire.Advice) {
 			*advice = wire.Advice{Crowded: true, Crowd: 1000, Lanes: []shard.Handover{lanesNow()}, Outline: &wire.Outline{}}
 		}},
-		{"false lanes and counts", func(_ lookupCall, _ *overlay.LookupReply, advice *wire.Advice) {
+		{"false lanes", func(_ lookupCall, _ *overlay.LookupReply, advice *wire.Advice) {
 			advice.Lanes = []shard.Handover{lanesNow()}
-			for i, count := range advice.Counts {
-				advice.Counts[i] = ^count
-			}
 		}},
 		{"a narrow route", nameNarrowRoute},
 		{"chosen lanes", hintAtChosenLanes},

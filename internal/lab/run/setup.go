@@ -12,6 +12,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/network"
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/client/heavy"
 	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/plan"
@@ -88,6 +89,7 @@ func (r *runner) prepare() error {
 			return err
 		}
 	}
+	net.Counts = heavy.CountsOf(r.load.Shares())
 	return preload.Parallel(len(peers), func(i int) error {
 		return errors.Join(loadPeer(peers[i], net, index, shared), r.step())
 	})

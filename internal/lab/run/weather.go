@@ -32,6 +32,7 @@ func (r *runner) startWeather() {
 			r.weather.Go(client{runner: r, peer: p}.doTask)
 		}
 	}
+	r.spreadWidths()
 	if r.Settings.Blackout > 0 {
 		r.at(r.Settings.BlackoutAt, r.blackOut)
 	}

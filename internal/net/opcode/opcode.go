@@ -59,6 +59,9 @@ const (
 	Ahead    uint8 = 70
 	Vote     uint8 = 80
 	Trends   uint8 = 96
+	Counts   uint8 = 190
+	Widths   uint8 = 191
+	Noticed  uint8 = 192
 
 	Refounded uint8 = 170
 
@@ -116,6 +119,9 @@ var names = [256]string{
 	Lend:     "lend",
 	Ahead:    "ahead",
 	Vote:     "vote",
+	Counts:   "counts",
+	Widths:   "widths",
+	Noticed:  "noticed",
 	Trends:   "trends",
 
 	Refounded: "refounded",

@@ -10,20 +10,14 @@ import (
 type Errand struct {
 	// Query is a hash of a first page's request, which relays could serve; else 0.
 	Query uint32 `cbor:"1,keyasint,omitzero"`
-	// Terms are those whose frequencies the reader wants, as the high bits of their homes.
-	Terms []uint32 `cbor:"2,keyasint,omitzero"`
 	// Write is the order of the post or tombstone that the lookup is for; else 0.
 	Write uint64 `cbor:"3,keyasint,omitzero"`
-	// Ticket asks the contact to start the read, unless it takes one of the Rivals for clearly rarer.
-	// Those are bits for the Terms.
+	// Ticket asks the contact to start the read.
 	Ticket *Ticket `cbor:"4,keyasint,omitzero"`
-	Rivals uint8   `cbor:"5,keyasint,omitzero"`
 }
 
 // Advice is what a contact adds to a route. None of it is trusted on one contact's word.
 type Advice struct {
-	// Counts say how many of the contact's sample of posts hold each of the errand's terms.
-	Counts []uint16 `cbor:"1,keyasint,omitzero"`
 	// Relays serve the query while it is hot, and Reach is how far before the home they lie.
 	// None is named when there are so many that every reader knows enough.
 	Relays []peerid.Peer `cbor:"2,keyasint,omitzero"`

@@ -143,9 +143,9 @@ func exchanges() []exchange {
 }
 
 var (
-	errand = wire.Errand{Query: 19, Terms: []uint32{23}, Write: 31}
+	errand = wire.Errand{Query: 19, Write: 31}
 	advice = wire.Advice{
-		Counts: []uint16{29}, Relays: []peerid.Peer{peerOf(1)}, Reach: 2,
+		Relays: []peerid.Peer{peerOf(1)}, Reach: 2,
 		Outline: &wire.Outline{Since: 3, Vacant: 5, AgeMS: 7}, Lanes: []shard.Handover{shard.Lanes(1<<50, 4)},
 	}
 )

@@ -3,13 +3,11 @@ package relay
 import (
 	"context"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
-	"github.com/murmur-search/murmur/internal/client/search"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
@@ -52,9 +50,6 @@ func (r *Relay) Advise(ctx context.Context, lookup overlay.Asked) (reply []byte,
 	}
 	from, home, errand := lookup.From, lookup.Pos, wire.DecodeNote[wire.Errand](lookup.Note)
 	var advice wire.Advice
-	for _, term := range errand.Terms[:min(len(errand.Terms), search.MaxContenders)] {
-		advice.Counts = append(advice.Counts, r.Reader.Sample.Count(term))
-	}
 	switch {
 	case errand.Write != 0:
 		omitPeers = r.adviseWriter(&advice, from, home, errand.Write)
@@ -65,26 +60,14 @@ func (r *Relay) Advise(ctx context.Context, lookup overlay.Asked) (reply []byte,
 			return nil, true
 		}
 	}
-	if isWorthStarting(home, errand, advice) && r.start(ctx, &advice, lookup, errand.Ticket) {
+	if errand.Ticket != nil && !advice.Crowded && r.start(ctx, &advice, lookup, errand.Ticket) {
 		advice.StartedMS = uint16(min(r.Endpoint.LateRTT(), time.Second).Milliseconds())
 	}
-	listed := len(advice.Counts) + len(advice.Lanes) + len(advice.Rumours)
+	listed := len(advice.Lanes) + len(advice.Rumours)
 	if listed == 0 && advice.StartedMS == 0 && !advice.Relayed() && !advice.Crowded {
 		return nil, false
 	}
 	return wire.EncodeNote(advice), omitPeers
-}
-
-// isWorthStarting reports whether a reader that gets this advice would go on to read from the holders, or one relay.
-func isWorthStarting(home ring.Position, errand wire.Errand, advice wire.Advice) bool {
-	if own := slices.Index(errand.Terms[:len(advice.Counts)], search.SampleKey(home)); own >= 0 {
-		for i, count := range advice.Counts {
-			if errand.Rivals>>i&1 == 1 && search.IsClearlyRarer(int(count), int(advice.Counts[own])) {
-				return false
-			}
-		}
-	}
-	return errand.Ticket != nil && !advice.Crowded
 }
 
 // start sends a ticket on to those that the advice sends its reader to, and reports false if it has not.
