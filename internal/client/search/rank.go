@@ -14,9 +14,9 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// mostLanesAlone is the greatest width that a search for a term by itself takes from the map. A wider term has so many
-// of those that relays serve them, and they would swamp its lanes before any contact had said so.
-const mostLanesAlone = 1
+// mostLanesAlone is the greatest width that a search for a word by itself takes from the map. A wider word has so many
+// of those that relays serve them, as any hashtag may. They would swamp its lanes before any contact had said so.
+const mostLanesAlone = 2
 
 // rank returns the likeliest terms, rarest first, and starts the lookups of the first two.
 // Those whose reads a contact starts are sent to begun.
@@ -52,7 +52,7 @@ func (r *Reader) byRarity(all []*contender) []*contender {
 	for _, c := range all {
 		weight := r.Weigh(c.Term)
 		c.level, c.hasFlared = weight.Level, weight.Level == 0 && (weight.Width > 0 || r.isRumouredTag(c.Term))
-		if !c.hasFlared && (len(all) > 1 || weight.Width <= mostLanesAlone) {
+		if !c.hasFlared && (len(all) > 1 || weight.Width <= mostLanesAlone && !isHashtag(c.Term)) {
 			c.scan.width = weight.Width
 		}
 	}
