@@ -80,7 +80,7 @@ func TestTheDocumentedServiceRestartsACrash(t *testing.T) {
 	u.awaitOutput("State     ready", "status")
 	check(t, node.Process.Signal(syscall.SIGQUIT))
 	_ = node.Wait() // the exit code is read below
-	unit, code := readFile(t, "../../docs/operate", "operating.md"), strconv.Itoa(node.ProcessState.ExitCode())
+	unit, code := readFile(t, "../../contrib", "murmur.service"), strconv.Itoa(node.ProcessState.ExitCode())
 	if !regexp.MustCompile(`(?m)^Restart=on-failure$`).MatchString(unit) || code == "0" ||
 		regexp.MustCompile(`(?m)^(RestartPrevent|Success)ExitStatus=.*\b`+code+`\b`).MatchString(unit) {
 		t.Errorf("the unit does not restart after exit code %s", code)
