@@ -55,14 +55,22 @@ So did the two passes after a stream's watches began or one was lost, and a feed
 
 We hoped for less code, and got about 690 lines more, 290 of them the logs of holders and relays. The pass could not go: lanes, gaps and holders without room all need it.
 
+## Lanes
+
+[Lanes that last](lanes-that-last.md) are few enough to watch. A home's reply names its widths of the last half hour, and streams and roots read those lanes' logs from the place that they had in the home's.
+The holder names them, and not the stream's own pages, so that a new epoch is neither a gap nor a race with the next head.
+`TestAStreamGivesLatePostsAndDeletesInLanesBelowItsNewestThousand` and the crowd's test show it across the end of an epoch. A crowd still says `skipped` for a burst of 60 posts at once, whose page ends among them.
+
+That stops at four lanes, by arithmetic. A tombstone has no words, so each follower gets all of a term's. If 5% of posts are deleted, four full lanes make 64 in the 8 s that one reply covers, and a reply holds 160.
+The 48 lanes of a breaking event would make 600, which is 40 kB a second for each follower beside the 6 kB of its pages. And each root would ask 48 to 144 lanes at every tick.
+
 ## What is left
 
-Changes in a range that was handed over go to its children, and the home's log never has them. A stream without relays watches the children in which it holds posts.
+Changes in a range that was handed over go to its children or its many lanes, and the home's log never has them. A stream without relays watches the children in which it holds posts.
 For the rest, each reply names the last date that was handed over, and the stream says `skipped` for what its passes do not reach. In a flare, which has both lanes and a crowd, deletes are as late as before.
 
 | Weighed | Why not |
 |---|---|
-| Read the lanes' logs | Four watches for each of 64 lanes, for each minute that the stream has lasted. |
 | Lanes pass tombstones on to the home | If 5% of 1,500 posts a second are deleted, that is 10 kB a second from each holder to each of six roots, and to every follower three times. A follower was shown only one in 75 of those posts. |
 | The home logs the writes that it redirects | Nearly free, and it covers children. But writers skip the home for lanes of the last ten minutes, which is where a flare's deletes are. |
 | Roots look at the posts that they have served, and log the tombstones | The right amount: 20 posts a second. But roots serve different samples, so a relay must read the logs of just the parents whose pages it has mixed. That is the one to try. |

@@ -11,7 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
 )
 
-// inLanes has given some posts, all of whose dates were handed over, so that the home's log tells nothing of them.
+// inLanes has given some posts, of a term that has too many lanes for their logs to be read.
 func inLanes(t *testing.T, seconds, relays int) *stage {
 	s := newStage(t)
 	s.logged.logState = logState{followed: true, from: shard.Top()}
@@ -37,7 +37,7 @@ func (s *stage) saysWithin(seconds int, kind api.EventKind) bool {
 	return false
 }
 
-func TestKnownBugAStreamDoesNotGiveALatePostOfADateThatWasHandedOver(t *testing.T) {
+func TestKnownBugAStreamDoesNotGiveALatePostAmongManyLanes(t *testing.T) {
 	s := inLanes(t, 250, 0)
 	s.post(1, 245*time.Second, 0)
 	knownbug.Always(t, func() error {
@@ -48,7 +48,7 @@ func TestKnownBugAStreamDoesNotGiveALatePostOfADateThatWasHandedOver(t *testing.
 	})
 }
 
-func TestKnownBugACrowdHearsLateOfDeletesInLanes(t *testing.T) {
+func TestKnownBugACrowdHearsLateOfDeletesInManyLanes(t *testing.T) {
 	s := inLanes(t, 40, 1000*2/3)
 	s.remove(1)
 	knownbug.Always(t, func() error {

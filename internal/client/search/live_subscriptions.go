@@ -2,6 +2,7 @@ package search
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -44,7 +45,7 @@ type subscriptions struct {
 	heard changes
 	// upTo is the time up to which the logs had been read when it was last reading them all.
 	upTo time.Time
-	// busy says that a read since the last head has met open lanes or a swamped home, and spared that this was so
+	// busy says that a read since the last head has met many lanes or a swamped home, and spared that this was so
 	// at that head. News there never stops, and their holders are left alone.
 	busy, spared bool
 	// posted says that all the shards that have been read have subscriptions that run, and started counts those.
@@ -67,10 +68,11 @@ type subscription struct {
 	// seats is the number of holders that this read took, so that one is honest.
 	seats int
 	stop  func()
-	// followed says that it has all its seats, or is only replacing one. upTo and handed are its Tail's.
+	// followed says that it has all its seats, or is only replacing one. The rest are its Tail's.
 	followed bool
 	upTo     time.Time
 	handed   uint64
+	lanes    []shard.Shard
 }
 
 type subscriptionsKey struct{}
@@ -90,8 +92,7 @@ func noteRead(ctx context.Context, g *gather, got *gathered) {
 	if !ok || !got.usable() {
 		return
 	}
-	now := posting.OrderAt(g.networkNow())
-	isOpenLanes := func(h shard.Handover) bool { return h.Width > 0 && h.Range.Last() >= now }
+	isWide := shard.WidthAt(got.handovers, posting.OrderAt(g.networkNow())) > wire.MaxWatchedWidth
 	what, relays := hotQuery{g.read.Shard, g.read.Filter}, g.relaysKnown()
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -100,7 +101,7 @@ func noteRead(ctx context.Context, g *gather, got *gathered) {
 		return // a crowd must not gather at the holders
 	}
 	relayed := g.read.IsFirstPage() && len(relays) > 0
-	v.busy = v.busy || !relayed && what.home.IsHome() && slices.ContainsFunc(got.handovers, isOpenLanes)
+	v.busy = v.busy || !relayed && isWide
 	if s := v.all[what]; s != nil && s.relayed != relayed {
 		v.dismiss(func(other *subscription) bool { return other.what.home.Home == what.home.Home })
 	}
@@ -139,6 +140,7 @@ func (v *subscriptions) post(ctx context.Context, ago time.Duration) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.spared, v.busy = v.busy, false
+	v.addLanes()
 	v.dismiss(func(s *subscription) bool { return v.spared || time.Since(s.readAt)-unreadFor > ago })
 	v.posted = !v.spared && v.readsToGo == 0 && v.canAfford()
 	for _, s := range v.all {
@@ -146,7 +148,7 @@ func (v *subscriptions) post(ctx context.Context, ago time.Duration) {
 			continue
 		}
 		tail := v.NewTail(s.what.home, s.what.filter, s.relayed, s.seats, v.upTo)
-		tail.watcher, tail.request.LateOnly = v, s.relayed
+		tail.watcher, tail.request.LateOnly = v, s.relayed || s.what.home.InLane()
 		its, stop := context.WithCancel(ctx)
 		s.stop, s.upTo = stop, v.upTo
 		v.started++
@@ -155,6 +157,20 @@ func (v *subscriptions) post(ctx context.Context, ago time.Duration) {
 			defer v.streamPace().subscriptions.Add(-1)
 			v.follow(its, s, tail)
 		})
+	}
+}
+
+// addLanes treats those that the homes' logs name as if they had just been read. It needs mu.
+func (v *subscriptions) addLanes() {
+	for _, home := range slices.Collect(maps.Values(v.all)) {
+		for _, lane := range home.lanes {
+			what := hotQuery{lane, home.what.filter}
+			if v.all[what] == nil {
+				v.pause()
+				v.all[what] = &subscription{what: what, seats: home.seats}
+			}
+			v.all[what].readAt = time.Now()
+		}
 	}
 }
 
@@ -251,6 +267,11 @@ func (v *subscriptions) takeTurn(ctx context.Context, s *subscription, tail *Tai
 	if ctx.Err() != nil { // it has been stopped
 		return
 	}
+	s.lanes = tail.Lanes()
+	if slices.ContainsFunc(s.lanes, func(lane shard.Shard) bool { return v.all[hotQuery{lane, s.what.filter}] == nil }) {
+		v.pause() // so that its log is read from before it opened
+		v.stir()
+	}
 	s.upTo, _ = tail.HeardUpTo()
 	if s.handed, s.followed = tail.Handed(), tail.Vacant() == 0; !s.followed && !s.relayed {
 		v.standDown()
@@ -281,8 +302,11 @@ func (v *subscriptions) note(ctx context.Context, got Changes) {
 func (v *subscriptions) takeTip(tip wire.Tip) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.noteHint(hintKey{tip.ID, tip.Deleted}); tip.Last {
+	if tip.Last { // which is all that a new width says. The log names any other change.
 		v.noteTipless()
+	}
+	if !tip.Last || tip.ID != (posting.ID{}) {
+		v.noteHint(hintKey{tip.ID, tip.Deleted})
 	}
 	v.stir()
 }

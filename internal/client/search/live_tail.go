@@ -38,6 +38,7 @@ type seat struct {
 	// It has listed every change that arrived between since and upTo.
 	since, upTo time.Time
 	handed      uint64
+	lanes       []shard.Handover
 }
 
 // tipper is the holder that may send tips under some ticket.
@@ -85,6 +86,17 @@ func (t *Tail) Handed() (last uint64) {
 		last = max(last, s.handed)
 	}
 	return last
+}
+
+// Lanes returns those that any of the peers names. Their logs must be read too.
+func (t *Tail) Lanes() (lanes []shard.Shard) {
+	for _, s := range t.seats {
+		for _, h := range s.lanes {
+			isKnown := func(lane shard.Shard) bool { return slices.Contains(lanes, lane) }
+			lanes = append(lanes, slices.DeleteFunc(t.request.Shard.Children(h), isKnown)...)
+		}
+	}
+	return lanes
 }
 
 // AskNext asks the peer whose turn it is. If that fails, it vacates the seat and returns the peer.
@@ -180,13 +192,17 @@ func (t *Tail) ask(
 	if reply.Lacks > 0 {
 		t.noteGap(s, time.Now().Add(-time.Duration(request.Seconds-min(reply.Lacks, request.Seconds))*time.Second), got)
 	}
-	s.upTo, s.handed = asked, reply.Handed
+	s.upTo, s.handed, s.lanes = asked, reply.Handed, reply.Lanes
 	return wire.WatchKept
 }
 
 // take reports false for a reply that no honest peer sends, or that is ahead of our clock.
 func (t *Tail) take(reply *wire.Watching, got *Changes) bool {
-	if len(reply.IDs) > wire.MaxChangedIDs || len(reply.Tombstones) > wire.MaxChangedTombstones {
+	isOdd := func(h shard.Handover) bool { // a relay's log has its lanes' changes in it
+		return t.fromRelays || h.Width == 0 || h.Width > wire.MaxWatchedWidth || !t.request.Shard.Allows(h)
+	}
+	if len(reply.IDs) > wire.MaxChangedIDs || len(reply.Tombstones) > wire.MaxChangedTombstones ||
+		len(reply.Lanes) > wire.MaxWatchedEpochs || slices.ContainsFunc(reply.Lanes, isOdd) {
 		return false
 	}
 	for _, raw := range reply.Tombstones {

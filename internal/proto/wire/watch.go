@@ -43,6 +43,12 @@ const (
 	MaxChangedIDs = 640
 	// MaxChangedTombstones does so too.
 	MaxChangedTombstones = 160
+	// MaxWatchedWidth is the most lanes of an epoch whose logs are read. Any more have too many deletes to list.
+	MaxWatchedWidth = 4
+	// LanesWatchedFor is how long after the epoch that goes on. No stream remembers so many posts for longer.
+	LanesWatchedFor = 30 * time.Minute
+	// MaxWatchedEpochs are those of that time, the present one and the next.
+	MaxWatchedEpochs = 4
 	// MaxWatchedFilterBytes bounds the filter of a Watch.
 	MaxWatchedFilterBytes = 2048
 )
@@ -90,7 +96,9 @@ type Watching struct {
 	Tombstones [][]byte     `cbor:"3,keyasint,omitzero"`
 	// Lacks is how many of the oldest seconds may have had changes that are not listed.
 	Lacks uint16 `cbor:"4,keyasint,omitzero"`
-	// Handed is the last order that the shard has handed over. Changes up to that may go elsewhere.
+	// Lanes are a home's latest widths, whose lanes have the changes of their epochs in their own logs.
+	Lanes []shard.Handover `cbor:"7,keyasint,omitzero"`
+	// Handed is the last order of any other hand-over. Changes up to that may go elsewhere.
 	Handed uint64 `cbor:"5,keyasint,omitzero"`
 	// Tipless is as Last in a Tip.
 	Tipless bool `cbor:"6,keyasint,omitzero"`

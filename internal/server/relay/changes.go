@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -19,7 +20,8 @@ import (
 )
 
 // A hot query's late posts and tombstones flow down the tree of its pages. Each relay reads the logs of its parents,
-// or those of the holders if it is a root, and keeps a log of its own for its children and for live searches.
+// or if it is a root those of the home's holders and its lanes',
+// and keeps a log of its own for its children and for live searches.
 
 const (
 	// logParents is the number of parents whose logs a relay reads.
@@ -164,16 +166,61 @@ func (r *Relay) keepLog(key relayKey, log *changeLog) {
 	tail, beReady := r.Reader.NewTail(key.home, key.filter, !fromHolders, seats, log.since), sync.OnceFunc(func() {
 		close(log.ready)
 	})
+	lanes := map[shard.Shard]*search.Tail{}
 	for kept := log; kept == log; kept, _ = r.logs.Peek(key) {
-		var got search.Changes
-		if failed := tail.AskNext(r.ctx, &got); tail.Vacant() > 0 {
-			tail.Fill(r.ctx, sources(), []peerid.ID{failed}, &got)
-		}
-		_, heardAt := tail.HeardUpTo()
-		inDemand := log.add(got, tail.Handed(), heardAt, time.Now())
+		before, _ := tail.HeardUpTo()
+		turns := []logTurn{r.takeLogTurn(tail, sources)}
+		all := joinTurns(append(turns, r.followLanes(lanes, tail.Lanes(), key.filter, before)...))
+		inDemand := log.add(all.Changes, all.handed, all.heardAt, time.Now())
 		if beReady(); !inDemand || !async.Sleep(r.ctx, hot.Tick) {
 			r.logs.Remove(key)
 			return
 		}
 	}
+}
+
+// logTurn is what a turn at some logs has brought.
+type logTurn struct {
+	search.Changes
+	handed uint64
+	// heardAt is when each of them had last answered.
+	heardAt time.Time
+}
+
+func (r *Relay) takeLogTurn(tail *search.Tail, sources func() []peerid.Peer) (turn logTurn) {
+	if failed := tail.AskNext(r.ctx, &turn.Changes); tail.Vacant() > 0 {
+		tail.Fill(r.ctx, sources(), []peerid.ID{failed}, &turn.Changes)
+	}
+	_, turn.heardAt = tail.HeardUpTo()
+	turn.handed = tail.Handed()
+	return turn
+}
+
+// followLanes takes a turn at each of the lanes that a home names. It reads a new one's log from some time on.
+func (r *Relay) followLanes(
+	tails map[shard.Shard]*search.Tail, named []shard.Shard, filter shard.Filter, from time.Time,
+) []logTurn {
+	maps.DeleteFunc(tails, func(lane shard.Shard, _ *search.Tail) bool { return !slices.Contains(named, lane) })
+	turns := make([]logTurn, len(named))
+	var asking sync.WaitGroup
+	for i, lane := range named {
+		if tails[lane] == nil {
+			tails[lane] = r.Reader.NewTail(lane, filter, false, ring.Confirming, from)
+		}
+		tail, holders := tails[lane], func() []peerid.Peer { return r.Reader.LookUpHolders(r.ctx, lane.Position()) }
+		asking.Go(func() { turns[i] = r.takeLogTurn(tail, holders) })
+	}
+	asking.Wait()
+	return turns
+}
+
+func joinTurns(turns []logTurn) logTurn {
+	all := turns[0]
+	for _, turn := range turns[1:] {
+		all.IDs, all.Tombstones = append(all.IDs, turn.IDs...), append(all.Tombstones, turn.Tombstones...)
+		all.GapUpTo = slices.MaxFunc([]time.Time{all.GapUpTo, turn.GapUpTo}, time.Time.Compare)
+		all.heardAt = slices.MinFunc([]time.Time{all.heardAt, turn.heardAt}, time.Time.Compare)
+		all.handed = max(all.handed, turn.handed)
+	}
+	return all
 }

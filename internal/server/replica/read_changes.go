@@ -73,7 +73,7 @@ func (r *Replica) listChanges(
 	reply.EndAt(reach, request)
 	now, work := r.Clock.Now(), listingWork
 	return r.Store.View(func(tx store.Reader) error {
-		reply.Handed = lastHanded(tx, s)
+		listHanded(tx, s, reply, now)
 		for _, a := range arrivals {
 			if reply.IsFull() || work <= 0 {
 				reply.EndAt(a.age, request)
@@ -83,6 +83,7 @@ func (r *Replica) listChanges(
 			value := shard.Value(tx.Get(store.Postings, a.key[:]))
 			switch isPrompt := id.Order() > posting.OrderAt(now.Add(-a.age-wire.LateAfter)); {
 			case value == nil || !s.Has(at, value): // a hand-over has taken it, or it is another shard's
+			case isWidth(id): // which the reply names as it is
 			case len(value.Record()) == 0 || s.Content() != shard.Posts:
 				reply.IDs = append(reply.IDs, posting.ID{})
 			case !matcher.Concerns(id):
@@ -99,12 +100,24 @@ func (r *Replica) listChanges(
 	})
 }
 
-// lastHanded returns the end of a shard's latest hand-over, or 0.
-func lastHanded(tx store.Reader, s shard.Shard) (last uint64) {
+func isWidth(id posting.ID) bool {
+	h, isHandover := shard.HandoverOf(id)
+	return isHandover && h.Width > 0
+}
+
+// listHanded adds the lanes whose logs are to be read too, and the end of the latest hand-over below those.
+// New posts in lanes draw no tips from the home, and their logs list only the late ones.
+func listHanded(tx store.Reader, s shard.Shard, reply *wire.Watching, now time.Time) {
 	descendShard(tx, s, shard.Top().Next(), posting.LastAt(math.MaxUint64), func(id posting.ID, _ shard.Value) bool {
 		h, _ := shard.HandoverOf(id)
-		last = h.Range.Last()
-		return false
+		reply.Tipless = reply.Tipless || h.Width > 0 && h.Range.Last() > posting.OrderAt(now.Add(-settlesIn))
+		isLatest := h.Range.Last() > posting.OrderAt(now.Add(-wire.LanesWatchedFor))
+		switch {
+		case h.Width == 0 || h.Width > wire.MaxWatchedWidth || !isLatest:
+			reply.Handed = h.Range.Last()
+		case shard.WidthAt(reply.Lanes, h.Range.Start) == 0: // the widest comes first
+			reply.Lanes = append(reply.Lanes, h)
+		}
+		return reply.Handed == 0
 	})
-	return last
 }

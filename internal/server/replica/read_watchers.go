@@ -59,7 +59,7 @@ func (w *watcher) tipFor(e *shard.Entry, now time.Duration) (tip wire.Tip, send 
 			return tip, false
 		}
 	}
-	if w.tips--; w.work <= 0 {
+	if w.tips--; w.work <= 0 || e.Handover.Width > 0 {
 		w.tips = 0
 	}
 	tip.Ticket, tip.Last = w.ticket, w.tips == 0

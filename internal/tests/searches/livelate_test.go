@@ -7,8 +7,12 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
 	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/proto/quorum"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -36,6 +40,39 @@ func TestAStreamGivesLatePostsAndDeletesBelowItsNewestThousand(t *testing.T) {
 		Offline(phone, false)
 		time.Sleep(Due)
 		s.Expect(t, "current unavailable current", posts)
+	})
+}
+
+func sleepUntilEpochEndsIn(left time.Duration) {
+	time.Sleep(time.Until(posting.FirstAt(shard.EpochAt(posting.OrderAt(time.Now())).Last()).Time()) - left)
+}
+
+// flare gives the tag lanes for the rest of their epoch.
+func flare(w *World) []api.Receipt {
+	posts := w.PublishAround(nil, 60, time.Millisecond, tide)
+	time.Sleep(time.Second)
+	now := posting.OrderAt(time.Now())
+	pages := w.Peers[0].Client().Survey(w.Ctx, shard.Word("#tide").Shard, now, now, transport.Search, nil)
+	if len(pages) == 0 || shard.WidthAt(pages[0].Handovers, now) == 0 {
+		w.T.Fatal("the tag has no lanes")
+	}
+	return append(posts, w.Save(w.Peers[0], tide(0)))
+}
+
+// The posts run on into the next epoch, which has lanes of its own.
+func TestAStreamGivesLatePostsAndDeletesInLanesBelowItsNewestThousand(t *testing.T) {
+	Long(t)
+	InWorld(t, 8, 10000, func(t *testing.T, w *World) {
+		author, phone := w.Peers[0], w.Phone()
+		s := w.Watch(phone, "#tide")
+		sleepUntilEpochEndsIn(25 * time.Second)
+		posts := flare(w)
+		posts = append(posts, w.PublishAround(nil, 1100, 27*time.Millisecond, tide)...)
+		time.Sleep(Due)
+		late := w.Save(author, api.Draft{Text: "#tide, late", Time: posts[60].Time.Add(time.Millisecond)})
+		deleteAll(w, author, posts[60:61])
+		posts[60] = late
+		s.Expect(t, "current", posts)
 	})
 }
 
@@ -70,6 +107,7 @@ func TestAStreamReportsEveryDeleteOfAPurge(t *testing.T) {
 	})
 }
 
+// The first posts lie in lanes, and those of the next epoch at the home.
 func TestACrowdOfFollowersHearsOfLatePostsAndDeletesBelowWhatRelaysHold(t *testing.T) {
 	Long(t)
 	InWorld(t, 34, 10000, func(t *testing.T, w *World) {
@@ -78,17 +116,27 @@ func TestACrowdOfFollowersHearsOfLatePostsAndDeletesBelowWhatRelaysHold(t *testi
 			streams = append(streams, w.Watch(p, "#tide"))
 		}
 		author := w.Peers[0]
-		oldest := w.Save(author, tide(0))
-		posts := w.PublishAround(nil, 330, 250*time.Millisecond, tide)
-		late := w.Save(author, api.Draft{Text: "#tide, late", Time: oldest.Time.Add(time.Millisecond)})
-		deleteAll(w, author, []api.Receipt{oldest})
+		sleepUntilEpochEndsIn(45 * time.Second)
+		posts := flare(w)
+		posts = append(posts, w.PublishAround(nil, 210, 250*time.Millisecond, tide)...)
+		olds := []api.Receipt{posts[60], w.Save(author, tide(0))}
+		posts = slices.Concat(posts, olds[1:], w.PublishAround(nil, 120, 250*time.Millisecond, tide))
+		var gone, late []string
+		for _, old := range olds {
+			late = append(late, w.Save(author, api.Draft{Text: "#tide, late", Time: old.Time.Add(time.Millisecond)}).ID)
+			gone = append(gone, old.ID)
+			deleteAll(w, author, []api.Receipt{old})
+		}
 		time.Sleep(Due)
+		// The flare itself is too fast for a crowd to follow.
+		isAfterFlare := func(skip api.Event) bool { return !skip.Until.Before(olds[0].Time) }
 		for _, s := range streams {
 			s.Mu.Lock()
-			if slices.Contains(s.Shown, oldest.ID) || !slices.Contains(s.Shown, late.ID) ||
-				len(s.Shown) != len(posts)+1 || len(s.Skips) > 0 {
-				t.Errorf("a stream shows %d of %d posts (the late one: %t), and said %v",
-					len(s.Shown), len(posts)+1, slices.Contains(s.Shown, late.ID), s.Said)
+			isShown := func(id string) bool { return slices.Contains(s.Shown, id) }
+			if quorum.Count(gone, isShown) > 0 || quorum.Count(late, isShown) < len(late) ||
+				len(s.Shown) != len(posts) || slices.ContainsFunc(s.Skips, isAfterFlare) {
+				t.Errorf("a stream shows %d of %d posts, %d of them late, and said %v",
+					len(s.Shown), len(posts), quorum.Count(late, isShown), s.Said)
 			}
 			s.Mu.Unlock()
 		}
