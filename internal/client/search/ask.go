@@ -211,7 +211,9 @@ func (s *scan) asker(plan *readPlan) quorum.Ask[wire.Page] {
 			}
 			return wire.Reply[wire.Page]{}, err
 		}
-		page.Handovers = slices.DeleteFunc(page.Handovers, func(h shard.Handover) bool { return !read.Shard.Allows(h) })
+		page.Handovers = slices.DeleteFunc(page.Handovers, func(h shard.Handover) bool {
+			return !read.Shard.Allows(h) || h.IsClosure()
+		})
 		return reply, nil
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 // Nobody relies on a hand-over before every replica with a lease has it. So a reader follows one that a quorum shows,
 // and leaves one that five pages lack. Any other is a claim: one honest holder beside four liars looks like one
-// inventor beside four honest holders. But a true child has signed records and an invented one has none, so the reader
+// inventor beside four honest holders. But children with no record can be left, whoever is right, so the reader
 // looks there. It tries a page's oldest and newest claims for all of them, since an inventor can make hundreds.
 
 // handoversOf returns the hand-overs to follow, and the claims that have yet to be tried.
@@ -63,24 +63,25 @@ func (g *gather) isTried(claim shard.Handover) bool {
 }
 
 // tryClaims looks into the children of those that a read is waiting for, unless it has begun to.
+// Many lanes are worth that only once no further page is likely to settle the matter.
 func (s *scan) tryClaims(g *gather, driver *quorum.Driver[wire.Page], begun map[shard.Handover]bool) {
 	for _, claim := range g.untried {
-		if begun[claim] {
+		if begun[claim] || claim.Lanes() > fewLanes && !g.Late() && g.Waiting() {
 			continue
 		}
 		begun[claim] = true
 		driver.Meanwhile(func(ctx context.Context) func() {
-			found, sure := s.hasAnyRecord(ctx, g.read.Shard.Children(claim)[0])
+			found, sure := s.hasAnyRecord(ctx, g.read.Shard.Children(claim))
 			return func() { g.hasRecords[claim] = found || !sure }
 		})
 	}
 }
 
-// hasAnyRecord reports whether a shard or its children have one, and whether they have all said that they have none.
-func (s *scan) hasAnyRecord(ctx context.Context, in shard.Shard) (found, sure bool) {
-	look := s.scanOfAll(in, shard.Top(), 1)
+// hasAnyRecord reports whether some shards or their children have one, and whether they have all said that they have none.
+func (s *scan) hasAnyRecord(ctx context.Context, in []shard.Shard) (found, sure bool) {
+	look := s.scanOfAll(in[0], shard.Top(), 1)
 	look.ration = s.ration
-	c := look.coverFrom(context.WithValue(ctx, subscriptionsKey{}, nil), posting.ID{}, shard.Top(), in)
+	c := look.coverFrom(context.WithValue(ctx, subscriptionsKey{}, nil), posting.ID{}, shard.Top(), in...)
 	return len(look.pool.versions(posting.ID{}, func(version) bool { return true })) > 0, c.finished
 }
 

@@ -34,6 +34,7 @@ func (f *frontier) floor() (posting.ID, bool) {
 // advance moves a source past a page and adds the shards that the page leads to.
 func (f *frontier) advance(got reading, now time.Time) {
 	from := got.from
+	got.handovers, got.floor = newestOf(from.shard, got.handovers, got.floor)
 	f.sources = slices.DeleteFunc(f.sources, func(s *source) bool { return s == from })
 	if got.relayed {
 		f.lowerAll(got.floor)
@@ -45,6 +46,20 @@ func (f *frontier) advance(got reading, now time.Time) {
 		f.add(source{shard: from.shard, high: below, again: true})
 	}
 	f.follow(from.shard, from.high, got.handovers, now)
+}
+
+// newestOf cuts a page off above the hand-overs that would lead to more shards than a scan can read.
+func newestOf(parent shard.Shard, handovers []shard.Handover, floor posting.ID) ([]shard.Handover, posting.ID) {
+	handovers = slices.SortedFunc(slices.Values(handovers), func(a, b shard.Handover) int { return byEnd(b, a) })
+	shards := 0
+	for i, h := range handovers {
+		if shards > maxSources/4 && byEnd(h, handovers[i-1]) < 0 {
+			_, unlisted := parent.Between(0, h.Range.Last())
+			return handovers[:i], higher(floor, unlisted.Next())
+		}
+		shards += max(h.Lanes(), 1)
+	}
+	return handovers, floor
 }
 
 // awaitsHome reports whether its first page has yet to come.

@@ -130,7 +130,7 @@ func TestAnInventorBesideTwoSleepersFlagsNoSearch(t *testing.T) {
 	for _, kind := range inventions() {
 		t.Run(kind.name, func(t *testing.T) {
 			simulate(t, 12, func(w *world) {
-				w.corrupt(w.holdersOf(wordShard())[5:], shun(transport.ErrSilent, always, wire.ReadMethod.Code))
+				w.ignoreReadsAt(w.holdersOf(wordShard())[5:])
 				w.expect(w.publishAmid(1, kind))
 			})
 		})

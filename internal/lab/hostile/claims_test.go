@@ -1,11 +1,7 @@
 package hostile
 
 import (
-	"errors"
 	"fmt"
-	"os"
-	"os/exec"
-	"strings"
 	"testing"
 	"time"
 
@@ -49,31 +45,15 @@ func TestInventedLanesOfAnEarlierReleaseFlagNoSearch(t *testing.T) {
 	simulate(t, 20, func(w *world) { w.searchBesideInventedTurns(false) })
 }
 
-// A closure has no children, and the reader looks into the first. Its panic would end all tests, so it runs apart.
-func TestKnownBugAClaimedClosureCrashesItsReader(t *testing.T) {
-	const apart = "MURMUR_TEST_APART"
-	if os.Getenv(apart) != "" {
-		simulate(t, 20, func(w *world) { w.searchBesideInventedTurns(true) })
-		return
-	}
-	t.Parallel()
-	knownbug.Always(t, func() error {
-		reader := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		reader.Env = append(os.Environ(), apart+"=1")
-		out, err := reader.CombinedOutput()
-		if strings.Contains(string(out), "index out of range") {
-			return errors.New("the reader's process has panicked")
-		} else if err != nil {
-			t.Errorf("%v: %s", err, out)
-		}
-		return nil
-	})
+// A closure has no children to look into.
+func TestAClaimedClosureStopsNoReader(t *testing.T) {
+	simulate(t, 20, func(w *world) { w.searchBesideInventedTurns(true) })
 }
 
-// hideLanes puts the word's only post into one of four lanes, which four holders deny and two show.
-func (w *world) hideLanes(lane uint8) error {
-	lanes := lanesOfAnHourAgo(4)
-	post := w.postFor(lanes, lane, posting.FirstAt(lanes.Range.Start).Time())
+// hideLanes puts the word's only post into the last of some lanes, which four holders deny and two show.
+func (w *world) hideLanes(width uint8) error {
+	lanes := lanesOfAnHourAgo(width)
+	post := w.postFor(lanes, width, posting.FirstAt(lanes.Range.Start).Time())
 	w.plantOnHolders(shard.Entry{Shard: wordShard(), Handover: lanes})
 	w.plantIn(wordShard().Child(lanes, post.ID.Order()), post)
 	holders := w.holdersOf(wordShard())
@@ -83,13 +63,10 @@ func (w *world) hideLanes(lane uint8) error {
 	return w.silentlyWrong([]string{post.ID.String()})
 }
 
-func TestFourLiarsHideNoLanesWhoseFirstHasAPost(t *testing.T) {
-	simulate(t, 12, func(w *world) { w.check(w.hideLanes(1)) })
-}
-
-// The reader tries a claim by its first lane alone.
-func TestKnownBugFourLiarsHideLanesWhoseFirstIsEmpty(t *testing.T) {
-	simulate(t, 12, func(w *world) { knownbug.Always(w.T, func() error { return w.hideLanes(2) }) })
+func TestFourLiarsHideNoLanesWhoseLastHasAPost(t *testing.T) {
+	for _, width := range []uint8{1, 4, 16} {
+		t.Run(fmt.Sprint(width), func(t *testing.T) { simulate(t, 12, func(w *world) { w.check(w.hideLanes(width)) }) })
+	}
 }
 
 // searchBesideInventedLanes has one replica claim 40 epochs of lanes, while two standbys sleep.
@@ -139,11 +116,7 @@ func (w *world) searchOldFlare(ranges int) error {
 	return nil
 }
 
-func TestHalfAnHourOfOldLanesIsSearched(t *testing.T) {
-	simulate(t, 12, func(w *world) { w.check(w.searchOldFlare(30)) })
-}
-
-// The home's first page leads to more shards than a scan keeps, so it ends before it has read one.
-func TestKnownBugFortyMinutesOfOldLanesAreNeverSearched(t *testing.T) {
-	simulate(t, 12, func(w *world) { knownbug.Always(w.T, func() error { return w.searchOldFlare(36) }) })
+// The home's first page leads to more shards than a scan keeps.
+func TestFortyMinutesOfOldLanesAreSearched(t *testing.T) {
+	simulate(t, 12, func(w *world) { w.check(w.searchOldFlare(36)) })
 }
