@@ -3,7 +3,7 @@
 **Problem.** A hot term got 4, 16, 64 or 256 new lanes every 67 s, at positions that depended on their number. Three things followed.
 
 - Nobody could know where a term's posts were without asking its home, and [further rounds of lookups](../measurements/causes-of-the-tail.md) were two thirds of all searches over 400 ms.
-- Lanes that were short of upload got four times as many. But every lane gets every read, so those that readers had made short stayed short.
+- Widths went in steps of four, so a word whose lanes ran short of upload went from four to sixteen, and its searches had three times the lookups.
 - A term that fell silent left hundreds of lanes above its newest post. [Folding](../replaced/folding-lanes.md) them took 760 lines and had a bug for each of its rules. A fold was also a bare claim, so four holders could [feign one](../bugs/hostile-peers/four-liars-and-unsigned-claims.md).
 
 **Decision.** A term's layout is one number for each epoch of 18 minutes. A lane's position does not depend on that number, so a guess at it reads true lanes. Nothing is ever closed or folded.
@@ -24,10 +24,26 @@ The first four were weighed in a model of 400,000 peers, and were not built. It 
 | No outlines | `#quake tram` would read all of `tram`, or 4,000 such searches a second would ask the tag's home. They stay, and take five holders. |
 | **A jump hash of the date, and widths from a ladder of twelve** | Taken. A delete goes to one lane for each width at most, and replicas with close counts propose the same. |
 
+## Upload
+
+**Wrong guess: width should never follow upload.** Every lane gets every read, so more lanes do not help readers. But reads leave a lane less for its posts, and a lane that turns posts away gets their retries too.
+With a lane for each 60 posts a second and no other rule, two busy terms collapsed. The old widths had been kinder than their 60: they came in steps of four, so most lanes took 15 to 40.
+
+`murmur-lab tail --parts common --set peers=1000 --set first-rank=17 --set long-list=70000 --seed 1`, one run each, with no map of widths:
+
+| Lanes | Posts not saved, of 5,200 | Saved, p95, ms | Searches, p50 / p99, ms | kB |
+|---|--:|--:|--:|--:|
+| Every 67 s, in turns | 3 | 1,108 | 143 / 573 | 78 |
+| Lasting, of 60 a second | 1,025 | never | 147 / 737 | 73 |
+| The same, and of 30 once they are short | 17 | 1,629 | 145 / 682 | 79 |
+| **Of 40, and of 20 once they are short** | 1 | 1,403 | 146 / 649 | 80 |
+
+So shortage may double a width, and no more. **By itself the layout makes no search quicker:** 71% took one round in every row, and each p99 is a handful of searches. It is what lets a reader guess at lanes.
+
 ## What failed
 
 - **A crowd at a silent term.** With 32 lanes and 100 readers within 0.1 s, two thirds were flagged. They had all passed the home before any relay was known, and swamped the lanes that the holders needed for their votes.
-  A reader now asks for its first page once more before it reads over eight lanes. None is flagged (`TestTheCommonestWordFallsSilent…`, two seeds). A lone reader pays one round trip.
+  A reader now asks for its first page once more before it reads over eight lanes. None is then flagged (`TestTheCommonestWordFallsSilent…`, which now has 48). A lone reader pays one round trip.
 - Roots then spent their whole 1.75 s in older lanes before they asked for votes. A root now reads its sample and no more.
 - **Wrong guess:** that a longer range changes nothing else. A lost home names a gap that reaches 100 s ahead, because lanes used to end by then. Writers would have filled the lanes of a lost hand-over for 18 minutes, and full pages would have lacked those posts with no flag.
   A contact now names lanes only for a minute after their last notice, and a lane's own check of them reaches 30 s ahead.

@@ -40,6 +40,10 @@ Believing it everywhere would let each hostile replica scatter its words after a
 **Remembered membership does not replace those cases.** We hoped to count any signer that a replica remembers as a member. But the returners of both tests never met the stand-ins, and have only the survivor's word for them.
 And a liar near a large network's split can always find two absent accomplices. What the limit of 24 seemed to lose had [another cause](restoring.md), and was lost among 12 too.
 
+**Believing nothing unproven was tried.** Every hand-over that under three holders sign was then a dispute, so no two liars could invent one. Of fifteen tests of lost and invented hand-overs only `TestAHandoverOutlivesTheStandInThatSignedIt` failed: its word stayed flagged while the disputed lanes' epoch lasted.
+That could be mended, but the rest cannot. A dispute copies every child back into the home, which drains it again at 70 posts a second. If 30% of the members are lost at once, 3% of all homes keep under three holders (computed).
+A word of a million posts would then be flagged for four hours, and the commonest would put 40 GB on each of five home devices. An invention alone hides nothing, since readers follow it too. It loses posts only if its child has a hostile quorum as well.
+
 **Cost.** One and a half round trips before lanes open, and 288 bytes a hand-over. One of an earlier release that under three holders have is no longer brought back.
 
 **Tests.** `TestTwoInventorsWhoPlantAPostHideNothingAfterAnAbsence` and `TestTwoInventorsAndACrashScatterNoWord` were expected failures.

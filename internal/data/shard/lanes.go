@@ -6,7 +6,7 @@ import "math/rand/v2"
 // the hash of term, epoch and number whatever the width, so a reader that has a wrong width still reads true lanes.
 
 const (
-	// EpochDepth makes an epoch 2^30 µs long, or 18 minutes. A lane at its full rate then just fills a shard.
+	// EpochDepth makes an epoch 2^30 µs long, or 18 minutes, in which a lane at its full rate fills no shard.
 	EpochDepth = 64 - 30
 	// MaxWidth is the most lanes that a term has, and that a reader asks at once.
 	MaxWidth = 64

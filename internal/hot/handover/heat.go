@@ -10,8 +10,9 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// A term's width follows its posts alone. Every lane gets every read, so more lanes do not help those that readers
-// have made short of upload. Rates are new posts a second.
+// A term's width follows its posts. Every lane gets every read, so readers take the same from each however many there
+// are. But they leave it less upload for posts, so lanes that are short of it bear half as many, and no less.
+// Rates are new posts a second.
 
 // widths are few, so that replicas with close estimates decide alike, and an epoch has few for a delete to try.
 var widths = []uint8{1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, shard.MaxWidth}
@@ -20,7 +21,9 @@ const (
 	// A home's own count gives at most burstWidth until those lanes would need burstSpan for the posts, since a burst
 	// may be over by then. It never gives more than flareWidth, since it has posts that could not be checked.
 	burstWidth, flareWidth = 4, 16
-	burstSpan              = 2 * time.Second
+	burstSpan              = 3 * time.Second
+	// Writers hear of new lanes within noticeLag.
+	noticeLag = 2 * time.Second
 	// A home judges a rate by the posts of the time remembered, which must be from leastSample to maxRemembered.
 	remembered                 = 5 * time.Second
 	leastSample, maxRemembered = 30, 512
@@ -28,6 +31,8 @@ const (
 	leastSpan = 500 * time.Millisecond
 	// A term goes home again below coolShare of the rate that gave it lanes.
 	coolShare = 0.75
+	// shortLoad is what a post counts for in lanes that are short of upload.
+	shortLoad = 2
 	// leeway is how far a fellow's estimate of a rate may exceed our own.
 	leeway = 1.5
 )
@@ -43,6 +48,8 @@ type Heat struct {
 	// rate is the last estimate, made at measured. widened is when the present epoch last got more lanes.
 	rate              float64
 	measured, widened time.Time
+	// short says that its lanes have run short of upload. It lasts until the term cools, or each epoch would begin so.
+	short bool
 }
 
 func (w *Heat) widthFor(rate float64) uint8 {
@@ -91,7 +98,7 @@ func (w *Heat) Flare(held []shard.Handover, now time.Time) (lanes shard.Handover
 func (w *Heat) Widened(now time.Time) { w.widened = now }
 
 // JustWidened reports whether writers may have yet to hear of the term's last lanes.
-func (w *Heat) JustWidened(now time.Time) bool { return now.Sub(w.widened).Abs() < burstSpan }
+func (w *Heat) JustWidened(now time.Time) bool { return now.Sub(w.widened).Abs() < noticeLag }
 
 // CallsFor reports whether our own sight of a term bears out the lanes that a fellow proposes.
 func (w *Heat) CallsFor(h shard.Handover, held []shard.Handover, now time.Time) bool {
@@ -100,7 +107,7 @@ func (w *Heat) CallsFor(h shard.Handover, held []shard.Handover, now time.Time) 
 		return false
 	}
 	if now.Sub(w.measured).Abs() < 3*WatchEvery {
-		return leeway*w.rate >= coolShare*w.HomeRate && h.Width <= w.widthFor(leeway*w.rate)
+		return leeway*w.rate >= coolShare*w.HomeRate && h.Width <= w.widthFor(leeway*shortLoad*w.rate)
 	}
 	// Lanes that are too busy to be counted go on as they are.
 	return h.Width == shard.WidthAt(held, posting.OrderAt(now))

@@ -10,14 +10,14 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// A word falls silent with 32 lanes, after 16. Each vote has a holder read as many lanes as its
+// A word falls silent with 48 lanes, after 16. Each vote has a holder read as many lanes as its
 // upload allows. Some time later a crowd comes at once.
 func TestAHomeDrainsVotesAndServesReadersBesideSilentLanes(t *testing.T) {
 	simulate(t, 2*relayNetwork, func(w *world) {
 		w.rules.SmallShards = false
 		crowd, holders := w.addCrowd(60), w.holdersOf(wordShard())
 		sleepInto(32 * time.Second)
-		saved := w.plantLanes(time.Now(), []spell{{32, 1000, 3 * time.Millisecond}})
+		saved := w.plantLanes(time.Now(), []spell{{48, 1000, 3 * time.Millisecond}})
 		w.plantLanes(time.Now().Add(-30*time.Second), []spell{{16, 100, 6 * time.Millisecond}})
 		old := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(-1000*time.Hour)), shard.EpochDepth)}
 		entries := []shard.Entry{{Shard: wordShard(), Handover: old}}

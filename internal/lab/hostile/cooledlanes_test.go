@@ -41,10 +41,10 @@ func TestTheCommonestWordFallsSilentAndItsAnswersStayWhole(t *testing.T) {
 				w.rules.SmallShards = false
 				crowd, present := w.addCrowd(searches), sleepInto(1<<30*time.Microsecond-3*time.Second)
 				stopped := time.Now().Add(-5 * time.Second)
-				wet := w.plantLanes(time.Now(), []spell{{32, 25, 200 * time.Millisecond}, {32, 600, 5 * gap}})
-				dry := w.plantLanesOf(word+" dry", stopped.Add(-gap/2), []spell{{32, 2400, 5 * gap / 4}})
+				wet := w.plantLanes(time.Now(), []spell{{48, 25, 200 * time.Millisecond}, {48, 600, 5 * gap}})
+				dry := w.plantLanesOf(word+" dry", stopped.Add(-gap/2), []spell{{48, 2400, 5 * gap / 4}})
 				w.plantLanes(stopped.Add(-50*time.Second), []spell{{16, 200, gap}, {4, 100, gap}})
-				next := shard.Lanes(present.Last()+1, 32)
+				next := shard.Lanes(present.Last()+1, 48)
 				w.plant(w.replicas(wordShard()), shard.Entry{Shard: wordShard(), Handover: next})
 				all := slices.SortedFunc(slices.Values(slices.Concat(wet, dry)), func(a, b string) int {
 					return must(posting.ParseID(b)).Compare(must(posting.ParseID(a)))
@@ -115,7 +115,7 @@ func TestATermThatFlaresAgainInItsEpochKeepsItsLanes(t *testing.T) {
 
 // A term keeps its width into the next epoch only while its posts call for it.
 func TestTheNextEpochsWidthFollowsThePosts(t *testing.T) {
-	for pause, width := range map[time.Duration]uint8{time.Second: 0, 25 * time.Millisecond: 1, 11 * time.Millisecond: 2} {
+	for pause, width := range map[time.Duration]uint8{time.Second: 0, 33 * time.Millisecond: 1, 16 * time.Millisecond: 2} {
 		t.Run(fmt.Sprint(pause), func(t *testing.T) {
 			const lasts = 14 * time.Second
 			simulate(t, 12, func(w *world) {

@@ -131,10 +131,10 @@ func TestThreeOfItsHomeBeyondACutHideNoneOfAFlaresPosts(t *testing.T) {
 	})
 }
 
-// Four lanes are meant for the rate. Every lane gets every read, so more would not help those that are short of upload.
-func TestWidthFollowsPostsAndNotUpload(t *testing.T) {
+// Four lanes are meant for the rate, so no count of their posts calls for more. Six are enough for twice the rate.
+func TestLanesThatAreShortOfUploadGetMore(t *testing.T) {
 	const pause, lasts = 20 * time.Millisecond, 14 * time.Second
-	for _, name := range []string{"with upload to spare", "short"} {
+	for name, want := range map[string][]int{"with upload to spare": {4}, "short": {6, 8}} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 12, func(w *world) {
 				crowd := w.addCrowd(crowdSize)
@@ -150,7 +150,7 @@ func TestWidthFollowsPostsAndNotUpload(t *testing.T) {
 					time.Sleep(pause)
 				}
 				posts.Wait()
-				if w.mostLanes() != 4 {
+				if !slices.Contains(want, w.mostLanes()) {
 					w.Errorf("the term has %d lanes", w.mostLanes())
 				}
 			})
