@@ -129,6 +129,15 @@ func Name(code uint8) string {
 	return names[code]
 }
 
+// Recurs reports whether a method goes to contacts and table entries, so that its two peers will meet again.
+func Recurs(code uint8) bool {
+	switch code {
+	case Ping, Lookup, Vouch, Digest, Exchange, Tell, Ahead:
+		return true
+	}
+	return false
+}
+
 // All returns every method's code, in rising order.
 func All() (codes []uint8) {
 	for code, name := range names {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/net/opcode"
 	"github.com/murmur-search/murmur/internal/net/upload"
 )
 
@@ -92,7 +93,7 @@ func (e *Endpoint) call(ctx context.Context, to peerid.Peer, out outgoing) (repl
 	if !isUsable(to.Addr) {
 		return nil, fmt.Errorf("transport: peer %v has no usable address", to)
 	}
-	s, err := e.sessionForCall(to.ID, out.class)
+	s, err := e.sessionForCall(to.ID, out.code, out.class)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +115,7 @@ func (e *Endpoint) call(ctx context.Context, to peerid.Peer, out outgoing) (repl
 	return nil, ErrBusy
 }
 
-func (e *Endpoint) sessionForCall(id peerid.ID, class Class) (*session, error) {
+func (e *Endpoint) sessionForCall(id peerid.ID, code uint8, class Class) (*session, error) {
 	e.mu.Lock()
 	if e.cold != nil {
 		e.cold(id, e.sessions.forget)
@@ -128,7 +129,9 @@ func (e *Endpoint) sessionForCall(id peerid.ID, class Class) (*session, error) {
 	if s != nil {
 		return s, nil
 	}
-	return e.keys.newSession(id)
+	s, wasKept, err := e.keys.resume(id)
+	e.chargeIfCold(id, code, wasKept)
+	return s, err
 }
 
 // attempt runs c under one call id.
@@ -281,6 +284,9 @@ func (e *Endpoint) learn(c *call, f *frame) {
 	e.newestAnswered = max(e.newestAnswered, c.startedAt)
 	e.keepForwarding(c)
 	current := e.sessions.answered(c.peer, now)
+	if opcode.Recurs(c.code) {
+		e.keys.kept.keep(current)
+	}
 	if current.shortUntil = 0; f.has(flagStrained) {
 		current.shortUntil = now + shortFor
 	}

@@ -34,6 +34,7 @@ type keyring struct {
 	network [16]byte
 	secret  Secret
 	agree   Agreement
+	kept    keptSecrets
 }
 
 var errSmallOrder = errors.New("its order is small")
@@ -53,7 +54,20 @@ func (k *keyring) newSession(peer peerid.ID) (*session, error) {
 	if err != nil {
 		return nil, fmt.Errorf("transport: peer %v has an unusable key: %w", peer, err)
 	}
-	return &session{id: peer, out: k.derive(secret, k.self, peer), in: k.derive(secret, peer, k.self)}, nil
+	return k.sessionOf(peer, pairSecret(secret)), nil
+}
+
+// resume is newSession without the agreement if the peer's secret has been kept, which it reports.
+func (k *keyring) resume(peer peerid.ID) (_ *session, wasKept bool, _ error) {
+	if secret, ok := k.kept.get(peer); ok {
+		return k.sessionOf(peer, secret), true, nil
+	}
+	s, err := k.newSession(peer)
+	return s, false, err
+}
+
+func (k *keyring) sessionOf(peer peerid.ID, secret pairSecret) *session {
+	return &session{id: peer, secret: secret, out: k.derive(secret[:], k.self, peer), in: k.derive(secret[:], peer, k.self)}
 }
 
 // sharedSecret is X25519. The standard library's takes half as long again.

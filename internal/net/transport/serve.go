@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/net/opcode"
 	"github.com/murmur-search/murmur/internal/net/upload"
 )
 
 // receiveFromCaller checks a request or a pull, cheapest test first, and acts on it.
 func (e *Endpoint) receiveFromCaller(p packet, from netip.AddrPort, size int) {
-	s := e.sessionForPacket(p, from)
+	s, wasKept := e.sessionForPacket(p, from)
 	if s == nil {
 		return
 	}
@@ -30,6 +31,7 @@ func (e *Endpoint) receiveFromCaller(p packet, from netip.AddrPort, size int) {
 		e.drop(DropMalformed)
 		return
 	}
+	e.chargeIfCold(s.id, f.code, wasKept)
 	e.mu.Lock()
 	answer := e.serveFrame(e.sessions.use(s), p, &f, from, size)
 	e.mu.Unlock()
@@ -42,9 +44,8 @@ func (e *Endpoint) receiveFromCaller(p packet, from netip.AddrPort, size int) {
 
 // sessionForPacket returns the session that p claims, or nil. A new one is not cached until
 // p proves authentic.
-func (e *Endpoint) sessionForPacket(p packet, from netip.AddrPort) *session {
+func (e *Endpoint) sessionForPacket(p packet, from netip.AddrPort) (s *session, wasKept bool) {
 	e.mu.Lock()
-	var s *session
 	if p.kind == kindHinted {
 		s = e.sessions.byHint[hint(p.sender)]
 	} else {
@@ -65,11 +66,11 @@ func (e *Endpoint) sessionForPacket(p packet, from netip.AddrPort) *session {
 		e.drop(DropAgreementRate)
 	default:
 		var err error
-		if s, err = e.keys.newSession(peerid.ID(p.sender)); err != nil {
+		if s, wasKept, err = e.keys.resume(peerid.ID(p.sender)); err != nil {
 			e.drop(DropUnauthentic)
 		}
 	}
-	return s
+	return s, wasKept
 }
 
 func (e *Endpoint) askWho(p packet, from netip.AddrPort) {
@@ -217,6 +218,9 @@ func (e *Endpoint) receiveRequestPiece(x *exchange, f *frame, now time.Duration)
 	}
 	x.state = handling
 	e.stats.Served++
+	if opcode.Recurs(x.code) {
+		e.keys.kept.keep(x.peer)
+	}
 	if x.handler.leases {
 		e.polledAt = now
 	}

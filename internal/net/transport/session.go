@@ -17,11 +17,14 @@ const (
 // The keys never change; Endpoint.mu guards the rest.
 type session struct {
 	id      peerid.ID
+	secret  pairSecret
 	in, out direction
 
 	cached link[session]
 	// used spares it from the next eviction, and hinted says that its hint finds it.
 	used, hinted bool
+	// kept says that its secret will outlast it.
+	kept bool
 
 	// As its caller.
 	answeredAt time.Duration // zero if it has never answered

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/net/opcode"
 )
 
 // Meter lets a simulation account for an endpoint's calls.
@@ -20,6 +21,13 @@ type Meter interface {
 // Cold is told of each call, made or served, before it begins. It may forget the key, token and round
 // trip of that peer and of others, as a larger network would. It runs under the endpoint's lock.
 type Cold func(peer peerid.ID, forget func(peerid.ID))
+
+// chargeIfCold makes the agreement that a kept secret has spared, if only a small network would have kept it.
+func (e *Endpoint) chargeIfCold(peer peerid.ID, code uint8, wasKept bool) {
+	if e.cold != nil && wasKept && !opcode.Recurs(code) {
+		_, _ = e.keys.newSession(peer)
+	}
+}
 
 // coldSession is the session s that a packet claims, unless e.cold forgets it. The caller holds e.mu.
 func (e *Endpoint) coldSession(p packet, s *session) *session {
