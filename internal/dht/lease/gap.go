@@ -48,7 +48,7 @@ func (s *State) dateGaps(before *State, d demand, group []Report, self Self, now
 		if r.DoubtUntil != 0 {
 			gaps.Doubt = max(gaps.Doubt, date(r.Gaps.Doubt, r.MayLackSets() && !stayedAlone))
 		}
-		if len(d.uncopied(&History{Open: r.Open, Left: r.Left}, group)) > 0 {
+		if len(d.uncopiedBy(group)(&History{Open: r.Open, Left: r.Left})) > 0 {
 			gaps.Doubt = present
 		}
 		if r.BrokenUntil != 0 {

@@ -59,6 +59,7 @@ func (d *demand) quorum(group []Report) []Report {
 		return !excused && !closes(group, s, d.named)
 	}
 	needed := func(s Set) bool { return d.in != voted || !d.mayOwe(s) }
+	var uncopied func(*History) []Set
 	needy := func(r Report) bool {
 		for i, open := range r.Open {
 			// What followed a set that the peer has closed is in its own history, so it must be in the group.
@@ -66,9 +67,10 @@ func (d *demand) quorum(group []Report) []Report {
 				return true
 			}
 		}
-		return slices.ContainsFunc(r.Forced, unclosed) || slices.ContainsFunc(d.uncopied(&r.History, group), needed)
+		return slices.ContainsFunc(r.Forced, unclosed) || slices.ContainsFunc(uncopied(&r.History), needed)
 	}
 	for (d.hasReplicas(group) || d.mayOweReplicas(group)) && !unclosed(d.named) && slices.ContainsFunc(group, anchors) {
+		uncopied = d.uncopiedBy(group)
 		first := slices.IndexFunc(group, needy)
 		if first < 0 {
 			return group
@@ -89,20 +91,37 @@ func (d *demand) mayOweReplicas(group []Report) bool {
 	return d.in == voted && len(group) > 0 && group[0].From == d.self && replicas.Has(d.self) && d.mayOwe(replicas)
 }
 
-// uncopied returns the replicas of each set in a history whose writes the group may lack. A voter with no copy
-// lists a set for long after the replicas have retired it, so one that it left before heldTo is of no account.
-func (d *demand) uncopied(h *History, group []Report) (sets []Set) {
-	for i, open := range h.Open {
-		if (d.heldTo == 0 || h.leftAt(i) >= d.heldTo) && !holdsWrites(group, open.Replicas(), d.named, d.in) {
-			sets = append(sets, open.Replicas())
+// uncopiedBy returns what lists the replicas of each set in a history whose writes the group may lack. A voter with
+// no copy lists a set for long after the replicas have retired it, so one that it left before heldTo is of no account.
+func (d *demand) uncopiedBy(group []Report) func(*History) []Set {
+	held := oncePerSet(func(replicas Set) bool { return holdsWrites(group, replicas, d.named, d.in) })
+	paid := oncePerSet(func(owed Set) bool { return pays(group, owed, d.named) })
+	return func(h *History) (sets []Set) {
+		for i, open := range h.Open {
+			if (d.heldTo == 0 || h.leftAt(i) >= d.heldTo) && !held(open.Replicas()) {
+				sets = append(sets, open.Replicas())
+			}
 		}
-	}
-	for _, owed := range h.Owed {
-		if d.in != sinceReforming && !pays(group, owed, d.named) {
-			sets = append(sets, owed)
+		for _, owed := range h.Owed {
+			if d.in != sinceReforming && !paid(owed) {
+				sets = append(sets, owed)
+			}
 		}
+		return sets
 	}
-	return sets
+}
+
+// oncePerSet remembers a test's results. After a mass failure most reports list the same dozens of sets.
+func oncePerSet(test func(Set) bool) func(Set) bool {
+	var sets []Set
+	var results []bool
+	return func(s Set) bool {
+		i := slices.IndexFunc(sets, func(other Set) bool { return slices.Equal(s, other) })
+		if i < 0 {
+			i, sets, results = len(sets), append(sets, s), append(results, test(s))
+		}
+		return results[i]
+	}
 }
 
 // pays reports whether a group makes good a debt.
@@ -121,8 +140,9 @@ func (d *demand) debts(group []Report) (owed []Set) {
 	if !d.hasReplicas(group) {
 		owed = []Set{d.named.Replicas()}
 	}
+	uncopied := d.uncopiedBy(group)
 	for i := range group {
-		owed = union(owed, d.uncopied(&group[i].History, group)...)
+		owed = union(owed, uncopied(&group[i].History)...)
 	}
 	if d.lenient {
 		owed = union(owed, outvoted(group, d.named)...)
@@ -140,7 +160,7 @@ func (d *demand) outcome(own History, self Self, group, heard []Report) History 
 	if d.heldTo == 0 && group[0].From != self.ID {
 		own.Open, own.Owed, own.DoubtUntil = nil, nil, 0 // the group accounts for all of the past by itself
 	}
-	if h.Owed = union(d.debts(group), d.uncopied(&History{Owed: own.Owed}, group)...); len(h.Owed) == 0 {
+	if h.Owed = union(d.debts(group), d.uncopiedBy(group)(&History{Owed: own.Owed})...); len(h.Owed) == 0 {
 		return h
 	}
 	h.Proven, h.ProvenIn = own.Proven, own.ProvenIn
@@ -249,7 +269,7 @@ func closesBy(by standard, group []Report, s, named Set) bool {
 		return false
 	}
 	var steady, liars votes
-	var restarted []Report
+	restarted := make([]*Report, 0, ring.Voters)
 	for i := range group {
 		r := &group[i]
 		switch rank := s.Rank(r.From); {
@@ -262,7 +282,7 @@ func closesBy(by standard, group []Report, s, named Set) bool {
 		case r.Proven || by != provenVotes && r.isFirm():
 			steady = steady.with(rank)
 		default:
-			restarted = append(restarted, *r)
+			restarted = append(restarted, r)
 		}
 	}
 	uncast := (liars &^ steady).first() // with two such votes, two groups of three could each go on
@@ -278,7 +298,7 @@ func closesBy(by standard, group []Report, s, named Set) bool {
 
 // carryWithRestarted adds the votes of those whose disks no voter knows to have gone back.
 // Where none is to spare, one whose key may be in use elsewhere counts as a copy: it may be a snapshot.
-func (by standard) carryWithRestarted(group []Report, s Set, v votes, restarted []Report, spare int) bool {
+func (by standard) carryWithRestarted(group []Report, s Set, v votes, restarted []*Report, spare int) bool {
 	copies := 0
 	for _, r := range restarted {
 		if !r.mayHaveGoneBack(group, s) {
@@ -290,7 +310,10 @@ func (by standard) carryWithRestarted(group []Report, s Set, v votes, restarted 
 
 // mayHaveGoneBack reports whether a set's voters know of more than a restarted peer's disk has shown.
 func (r *Report) mayHaveGoneBack(group []Report, s Set) bool {
-	return r.NoMemory || slices.ContainsFunc(group, func(fellow Report) bool {
-		return s.Has(fellow.From) && slices.ContainsFunc(fellow.Memory.Fellows, r.wentBack)
-	})
+	for i := range group { // slices.ContainsFunc would copy each report
+		if s.Has(group[i].From) && slices.ContainsFunc(group[i].Memory.Fellows, r.wentBack) {
+			return true
+		}
+	}
+	return r.NoMemory
 }
