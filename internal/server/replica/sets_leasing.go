@@ -17,8 +17,9 @@ const (
 	// beat is the time between polls of a fellow replica. A lease outlasts one missed beat.
 	beat = 3 * time.Second
 	// firstHurry is the first pause between the extra polls that a stretch in need gets. It doubles.
-	firstHurry   = 150 * time.Millisecond
-	maxStepPause = 25 * time.Millisecond
+	firstHurry = 150 * time.Millisecond
+	// Steps are a quarter of a round trip apart, up to maxStepPause. So they thin out when processors are short.
+	maxStepPause = 250 * time.Millisecond
 	// ageing is the age at which a lease is in need.
 	ageing = beat + 1200*time.Millisecond
 	// restFor spaces the attempts on a stretch that has just been renewed, or has been stuck for a beat.
