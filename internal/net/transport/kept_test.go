@@ -12,10 +12,11 @@ import (
 func TestPeersThatMeetAgainAgreeOnlyOnce(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		agreements := 0
-		cold := Config{Cold: forgetUnless(false), Agree: func(_, _ peerid.ID, compute func() ([]byte, error)) ([]byte, error) {
+		cold := Config{Cold: forgetUnless(false)}
+		cold.Agree = func(_, _ peerid.ID, compute func() ([]byte, error)) ([]byte, error) {
 			agreements++
 			return compute()
-		}}
+		}
 		a, b := n.start(1, cold), n.start(2, cold)
 		// The writes come last: a cold peer pays for those even if it has the secret.
 		for _, c := range []struct{ code, want uint8 }{{opcode.Lookup, 2}, {opcode.Write, 2 * 3}} {

@@ -67,7 +67,8 @@ func (k *keyring) resume(peer peerid.ID) (_ *session, wasKept bool, _ error) {
 }
 
 func (k *keyring) sessionOf(peer peerid.ID, secret pairSecret) *session {
-	return &session{id: peer, secret: secret, out: k.derive(secret[:], k.self, peer), in: k.derive(secret[:], peer, k.self)}
+	out, in := k.derive(secret[:], k.self, peer), k.derive(secret[:], peer, k.self)
+	return &session{id: peer, secret: secret, out: out, in: in}
 }
 
 // sharedSecret is X25519. The standard library's takes half as long again.
