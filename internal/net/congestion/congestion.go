@@ -48,6 +48,9 @@ func (c *Control) ForgetRoundTrips(now time.Duration) {
 // Marked returns the share of recent answers that were marked.
 func (c *Control) Marked(now time.Duration) float64 { return c.steady.at(now) }
 
+// Queueing reports whether round trips have grown by more than writes may add to them.
+func (c *Control) Queueing() bool { return c.delay.level() > 1 }
+
 // Excess is the queueing delay, in levels, beyond that at which writers go at their least pace. Only fewer searches
 // can end it. Marks do not count: a peer that is short of upload refuses what it cannot serve, and keeps no queue.
 func (c *Control) Excess() float64 { return max(c.delay.level()-slowestLevel, 0) }

@@ -99,7 +99,7 @@ func (e *Endpoint) admitsAs(x *exchange, w upload.Work) bool {
 	defer e.mu.Unlock()
 	x.work.Share, x.work.Topic, x.work.ForLease = w.Share, cmp.Or(w.Topic, x.work.Topic), w.ForLease
 	// Copies that no set waits for cost their taker a signature each, so they wait while packets queue.
-	admitted := e.outflow.Admits(e.now(), x.work) && (w.Share != upload.Spare || e.congestion.Excess() == 0)
+	admitted := e.outflow.Admits(e.now(), x.work) && (w.Share != upload.Spare || !e.congestion.Queueing())
 	if !admitted {
 		e.stats.Drops[DropOverShare]++
 	}
