@@ -89,10 +89,13 @@ func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, padded bo
 		s.planRelays(&p)
 	}
 
-	switch {
+	link.Strained = link.Strained && !s.isFar(link.Typical)
+	switch crowded := s.crowded || src.among > 1; {
 	case len(p.given) > 0:
-	case link.Strained || link.Thin || s.relaying:
+	case link.Thin || s.relaying || link.Strained && (crowded || !padded || s.want > hot.UsualDepth):
 		p.senders.Count = 1
+	case link.Strained: // most holders still have upload to spare, and each knows whether it has
+		p.sparing = true
 	case s.crowded || src.among > someLanes: // a long page, or one of many lanes, is too dear to be sent twice
 		p.sparing = padded && src.among <= someLanes && s.want <= hot.UsualDepth
 		p.senders.Count = 1 + uint8(btoi(p.sparing))
@@ -100,14 +103,11 @@ func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, padded bo
 		p.senders.Count = 3
 	default:
 		p.hurried, p.sparing = !s.proofs, src.among > 1 && s.want <= hot.UsualDepth
-		p.senders.Count += uint8(btoi(src.first && link.Typical >= hurriedLink))
 	}
 	p.hurried = p.hurried || len(p.markedBy) > 0 // any of them may be a standby
 	p.replyBytes, p.briefBytes = replySizes(p.read, len(s.pool.matcher.Terms()), src.first)
 	if !padded {
 		p.replyBytes = 0
-	} else if p.senders.Count > 2 && p.replyBytes > fewMatchesBytes {
-		p.replyBytes = max(p.replyBytes, longPageBytes)
 	}
 	return p
 }
