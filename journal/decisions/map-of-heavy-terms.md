@@ -32,6 +32,8 @@ Repeating each post 750 times makes a large shard more one-sided than it would b
 
 **Wrong guess:** that a larger sample was what mattered. Ten times the posts gained little, because most of a member's posts lie in one or two large shards, and share their subject. The bound for each shard gained more than the median did. The median is there for the liars.
 
+A list outlives deletes, and in a small network it would have every word of every post. So a member lists only what three authors have used. The model was run without that rule.
+
 Three liars among five sources choose a peer's map. If a fifth of the honest are away, that is 0.2% of peers with 5% of members hostile, and 9% with 20%.
 
 ## What it costs

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/data/text"
 	"github.com/murmur-search/murmur/internal/disk/store"
@@ -21,6 +22,9 @@ const (
 	// sampledPosts gives the last of those terms ten occurrences or more.
 	// A member has one or two large shards, whose posts would outweigh all others and share a subject or a language.
 	sampledPosts, sampledPerShard = 1 << 15, 256
+
+	// leastAuthors must have used a term. A list outlives deletes, so it must not have one person's words.
+	leastAuthors = 3
 
 	// A term that is in every post has the top level, and each halving of that share is levelsPerHalving less.
 	// Levels are printable characters.
@@ -109,14 +113,18 @@ func medians[K comparable](lists []map[K]byte) map[K]byte {
 // countStored counts the terms of a sample of a store's posts. It leaves out the term of the shard in which a post
 // lies, since every post there has that.
 func countStored(tx store.Reader) Counts {
-	shares, posts := map[string]float64{}, 0
+	shares, authors, posts := map[string]float64{}, map[string][]posting.AuthorTag{}, 0
 	for e := range newestOfEachShard(tx) {
 		if e.PostTerms() == nil {
 			continue
 		}
 		for _, term := range e.PostTerms()[1:] { // the first is its author
-			if term.Shard.Home != e.Shard.Home {
-				shares[term.Name]++
+			if term.Shard.Home == e.Shard.Home {
+				continue
+			}
+			shares[term.Name]++
+			if by, author := authors[term.Name], e.Record.ID.Author(); len(by) < leastAuthors && !slices.Contains(by, author) {
+				authors[term.Name] = append(by, author)
 			}
 		}
 		if posts++; posts == sampledPosts {
@@ -124,7 +132,9 @@ func countStored(tx store.Reader) Counts {
 		}
 	}
 	for term := range shares {
-		shares[term] /= float64(posts)
+		if shares[term] /= float64(posts); len(authors[term]) < leastAuthors {
+			delete(shares, term)
+		}
 	}
 	return CountsOf(shares)
 }

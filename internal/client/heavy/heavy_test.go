@@ -1,6 +1,7 @@
 package heavy
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"maps"
 	"math"
@@ -86,26 +87,41 @@ func TestEachTermIsInOneCell(t *testing.T) {
 	}
 }
 
-func TestALargeShardDoesNotOutweighTheOthers(t *testing.T) {
-	s, signer := simdisk.NewDisk().Open(), posting.Signer{Secret: make([]byte, 64)}
-	defer s.Close()
-	put := func(text string, n int) {
-		for i := range n {
-			post, err := signer.Post(time.Unix(int64(1e9+i), 0), text)
-			if err != nil {
-				t.Fatal(err)
-			}
-			key, value := (&shard.Entry{Shard: shard.Word(strings.Fields(text)[0]).Shard, Record: post}).Encode()
-			if err := s.Update(func(w store.Writer) error { return w.Put(store.Postings, key[:], value) }); err != nil {
-				t.Fatal(err)
-			}
+// putPosts stores posts by some authors in the shard of their first word.
+func putPosts(t *testing.T, s store.Store, text string, posts, authors int) {
+	t.Helper()
+	for i := range posts {
+		signer := posting.Signer{Secret: ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32d", i%authors))}
+		post, err := signer.Post(time.Unix(int64(1e9+i), 0), text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		key, value := (&shard.Entry{Shard: shard.Word(strings.Fields(text)[0]).Shard, Record: post}).Encode()
+		if err := s.Update(func(w store.Writer) error { return w.Put(store.Postings, key[:], value) }); err != nil {
+			t.Fatal(err)
 		}
 	}
-	put("harry potter", 8*sampledPerShard)
+}
+
+func TestALargeShardDoesNotOutweighTheOthers(t *testing.T) {
+	s := simdisk.NewDisk().Open()
+	defer s.Close()
+	putPosts(t, s, "harry potter", 8*sampledPerShard, 5)
 	for i := range 20 {
-		put(fmt.Sprint("word", i, " the"), sampledPerShard/4)
+		putPosts(t, s, fmt.Sprint("word", i, " the"), sampledPerShard/4, 5)
 	}
 	if counts := store.Peek(s, countStored); len(counts.levels()) != 2 || counts.Level("the") <= counts.Level("potter") {
+		t.Errorf("the counts are %q", counts)
+	}
+}
+
+func TestTheWordsOfOneOrTwoPeopleAreNotListed(t *testing.T) {
+	s := simdisk.NewDisk().Open()
+	defer s.Close()
+	putPosts(t, s, "my secret", 50, 1)
+	putPosts(t, s, "our affair", 50, 2)
+	putPosts(t, s, "the ferry", 3, 3)
+	if counts := store.Peek(s, countStored); len(counts.levels()) != 1 || counts.Level("ferry") == 0 {
 		t.Errorf("the counts are %q", counts)
 	}
 }

@@ -21,12 +21,18 @@ import (
 const commonWord, rareWord = "something", "elk"
 
 func (w *world) plantCommonAndRare() {
-	w.plantPast(120, func(i int) string {
+	lists := map[shard.Shard][]*posting.Record{}
+	for i := range 120 {
+		text := fmt.Sprint(commonWord, " word", i)
 		if i%40 == 0 {
-			return commonWord + " " + rareWord
+			text = commonWord + " " + rareWord
 		}
-		return fmt.Sprint(commonWord, " word", i)
-	})
+		post := must(w.signerOf(w.members[i%7]).Post(time.Now().Add(time.Duration(i-120)*time.Hour), text))
+		for _, term := range shard.TermsOf(post) {
+			lists[term.Shard] = append(lists[term.Shard], post)
+		}
+	}
+	w.plantLists(lists)
 }
 
 // termRead searches for both words, and returns the one whose shard answered.
