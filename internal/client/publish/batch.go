@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
@@ -18,10 +19,13 @@ type batch struct {
 	usable context.Context
 	void   context.CancelFunc
 	open   sync.WaitGroup
+	// author is a post's delivery to its author's shard, and anchored is closed once that is saved.
+	author   *delivery
+	anchored chan struct{}
 }
 
 // deliverAll returns nil once the record is saved on all of the shards. A post's first is its author's, and the others
-// wait for that. A purge on another device then finds whatever shows, even if this one is lost.
+// wait for that or for its intent.
 func (j *job) deliverAll(deliveries []*delivery, record *posting.Record, t *ticket) error {
 	b := &batch{job: j, record: record, ticket: t}
 	b.usable, b.void = context.WithCancel(j.needed())
@@ -38,9 +42,18 @@ func (j *job) deliverAll(deliveries []*delivery, record *posting.Record, t *tick
 		d.seeds = d.thrifty && record.Kind == posting.Post && d.handicap > patience
 	}
 	if record.Kind == posting.Post {
-		b.begin(deliveries[0], deliveries[1:])
-	} else {
-		b.beginEach(deliveries)
+		b.author, b.anchored = deliveries[0], make(chan struct{})
+		b.begin(b.author)
+		select {
+		case <-b.anchored:
+		case <-t.intended:
+		case <-b.usable.Done():
+		}
+	}
+	for _, d := range deliveries {
+		if d != b.author {
+			b.begin(d)
+		}
 	}
 	b.open.Wait()
 	if slices.ContainsFunc(deliveries, func(d *delivery) bool { return !d.saved }) {
@@ -49,38 +62,36 @@ func (j *job) deliverAll(deliveries []*delivery, record *posting.Record, t *tick
 	return nil
 }
 
-func (b *batch) beginEach(deliveries []*delivery) {
-	for _, d := range deliveries {
-		b.begin(d, nil)
-	}
+// mayTry is false for a post's term once its intent has run out, until its author's shard has it.
+func (b *batch) mayTry(d *delivery) bool {
+	return b.author == nil || d == b.author || async.Ready(b.anchored) || b.job.hasLiveIntent()
 }
 
-// begin puts a delivery's next try in line, or its followers' once it is saved.
-func (b *batch) begin(d *delivery, followers []*delivery) {
+// begin puts a delivery's next try in line.
+func (b *batch) begin(d *delivery) {
 	if !d.saved && recordFor(d.term.Shard, b.record) != b.record { // another post may have saved the card meanwhile
 		d.saved = b.job.knownOf(b.record.Author).Carded != 0
 	}
-	if d.saved {
-		b.beginEach(followers)
-		return
+	if d.saved && d == b.author {
+		close(b.anchored)
 	}
-	if b.usable.Err() != nil {
+	if d.saved || b.usable.Err() != nil {
 		return
 	}
 	b.open.Add(1)
 	pause := d.nextPause()
 	if pause == 0 {
-		b.enqueue(d, followers)
+		b.enqueue(d)
 		return
 	}
 	resting, cancel := context.WithTimeout(b.usable, pause)
 	context.AfterFunc(resting, func() {
 		cancel()
-		b.enqueue(d, followers)
+		b.enqueue(d)
 	})
 }
 
-func (b *batch) enqueue(d *delivery, followers []*delivery) {
+func (b *batch) enqueue(d *delivery) {
 	if !b.job.maySend(recordFor(d.term.Shard, b.record)) {
 		b.void()
 		b.open.Done()
@@ -95,9 +106,12 @@ func (b *batch) enqueue(d *delivery, followers []*delivery) {
 		if b.job.queue.remove(t) {
 			return
 		}
+		if !b.mayTry(d) {
+			b.void() // so the try ends before it has paid
+		}
 		if !b.job.try(b.usable, d, t, b.record, b.ticket) {
 			b.void()
 		}
-		b.begin(d, followers)
+		b.begin(d)
 	})
 }

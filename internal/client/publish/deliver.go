@@ -172,10 +172,7 @@ func (j *job) finishOf(record *posting.Record, d *delivery) []byte {
 	if !signs || !finishes || j.shownPost != nil {
 		return nil
 	}
-	if claim, err := signer.Claim(posting.Slot{}, record.Sum); err == nil {
-		return claim.Raw
-	}
-	return nil
+	return signer.Endorse(record.Sum)
 }
 
 // current reports whether a pass will last for another round.

@@ -102,3 +102,12 @@ func withExtra(header []byte, nonce uint64, extra []byte) []byte {
 	header[signatureSize] = header[signatureSize]&^formatBits | formatTwo
 	return appendField(binary.BigEndian.AppendUint64(header, nonce), extra)
 }
+
+// Endorse signs a sum as a claim on the zero slot, which no period has. A delegate can do that too.
+func (s Signer) Endorse(sum Sum) []byte {
+	claim, err := s.Claim(Slot{}, sum)
+	if err != nil {
+		return nil
+	}
+	return claim.Raw
+}

@@ -60,3 +60,12 @@ func (v *Verifier) Open(raw []byte) (*Record, error) {
 	}
 	return r, v.Verify(r)
 }
+
+// Endorser returns the author for whom Endorse has signed a sum.
+func (v *Verifier) Endorser(endorsement []byte, sum Sum) (author Key, signed bool) {
+	claim, err := v.Open(endorsement)
+	if err != nil {
+		return author, false
+	}
+	return claim.Author, claim.Kind == Claim && claim.ID == SlotID(Slot{}, sum)
+}

@@ -63,11 +63,13 @@ const (
 	Refounded uint8 = 170
 
 	Unsettled uint8 = 222
+	Intend    uint8 = 223
 )
 
 // names does not compile if two methods share a code.
 var names = [256]string{
 	Unsettled: "unsettled",
+	Intend:    "intend",
 
 	Pair:     "pair",
 	Ping:     "ping",

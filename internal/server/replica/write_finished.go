@@ -29,9 +29,8 @@ func (r *Replica) doubtsFinish(e *shard.Entry) bool {
 }
 
 func (r *Replica) isAuthorsFinish(claim []byte, tombstone *posting.Record) bool {
-	c, err := r.Verifier.Open(claim)
-	return err == nil && c.Kind == posting.Claim && c.Author == tombstone.Author &&
-		c.ID == posting.SlotID(posting.Slot{}, tombstone.Sum)
+	author, signed := r.Verifier.Endorser(claim, tombstone.Sum)
+	return signed && author == tombstone.Author
 }
 
 // weighFinish returns what to keep of a fellow's entry. The others list it too, so each has its say.
