@@ -21,7 +21,7 @@ func (j *job) intend(deliveries []*delivery, t *ticket) (routes chan overlay.Rou
 		}
 	}
 	signer, signs := j.Signer(j.subject.Author)
-	if !signs || !j.unheardOf || len(intent.Homes) > wire.MaxIntentTerms || j.isThrifty(deliveries, j.subject) {
+	if !signs || !j.unheardOf || len(intent.Homes) > wire.MaxIntentTerms || j.mustYield(len(deliveries)) {
 		return nil
 	}
 	intent.Claim = signer.Endorse(intent.Sum())
