@@ -5,6 +5,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/net/congestion"
+	"github.com/murmur-search/murmur/internal/net/upload"
 )
 
 const (
@@ -39,17 +40,17 @@ func (e *Endpoint) Strained() bool { return e.Strain() > strainedAbove }
 // A client's link changes often. On a thin link our own packets make the queue, which the scheduler's window
 // bounds already. The caller holds e.mu.
 func (e *Endpoint) noteDelay(now time.Duration) {
-	switch isMember := e.polledAt != 0 && now-e.polledAt < polledWithin; {
-	case !isMember || e.outflow.LinkIsThin():
-		e.congestion.ForgetRoundTrips(now)
-	case e.typical.samples == settledSamples:
+	isMember := e.polledAt != 0 && now-e.polledAt < polledWithin
+	if isMember && !e.outflow.LinkIsThin() {
 		e.congestion.RoundTrip(now, e.typical.median)
+	} else {
+		e.congestion.ForgetRoundTrips(now)
 	}
 }
 
-// marksAnswers reports whether this peer is short of upload or disk. The caller holds e.mu.
+// marksAnswers reports whether this peer is short of upload or disk, or its packets queue. The caller holds e.mu.
 func (e *Endpoint) marksAnswers(now time.Duration) bool {
-	return e.outflow.Strained(now) || e.diskBacklog != nil && e.diskBacklog()
+	return e.outflow.Strained(now) || e.congestion.Excess() > 0 || e.diskBacklog != nil && e.diskBacklog()
 }
 
 // ShortItself reports whether this peer marks its answers.
@@ -59,12 +60,12 @@ func (e *Endpoint) ShortItself() bool {
 	return e.marksAnswers(e.now())
 }
 
-// Overloaded is ShortItself, and also reports that packets queue, here or at most other peers.
-func (e *Endpoint) Overloaded() bool {
+// SearchQueues returns what a new search would meet: the wait for this peer's own upload, and the congestion
+// that writers cannot end by slowing down.
+func (e *Endpoint) SearchQueues() (backlog time.Duration, excess float64) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	now := e.now()
-	return e.marksAnswers(now) || e.congestion.Queueing(now)
+	return e.outflow.Backlog(e.now(), upload.Asking), e.congestion.Excess()
 }
 
 // PaceWait returns how long congestion holds back so many rounds of this peer's writes.

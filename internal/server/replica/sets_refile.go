@@ -6,13 +6,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/store"
-	"github.com/murmur-search/murmur/internal/net/transport"
-	"github.com/murmur-search/murmur/internal/proto/quorum"
-	"github.com/murmur-search/murmur/internal/proto/wire"
 	"github.com/murmur-search/murmur/internal/server/sieve"
 )
 
@@ -46,15 +42,16 @@ func (r *Replica) refile(entries []shard.Entry) error {
 }
 
 // refileLostChildren does so for those of some children that no hand-over leads to, and takes them off the list.
-// It returns the places of any that the store has no room to copy.
-func (r *Replica) refileLostChildren(children map[shard.Shard]posting.ID) (unfiled spans) {
+// It returns their places, since what is neither refiled nor taken must be restored from there.
+func (r *Replica) refileLostChildren(children map[shard.Shard]posting.ID) (lost spans) {
 	for child, sample := range children {
 		home := shard.Shard{Home: child.Home}
-		if r.leadsTo(r.ctx, home, child, sample) || r.ctx.Err() != nil {
+		if leads, _ := r.leadsTo(r.ctx, home, child, sample); leads || r.ctx.Err() != nil {
 			continue
 		}
 		delete(children, child)
-		entries, err := store.Read(r.Store, func(tx store.Reader) (entries []shard.Entry) {
+		lost = lost.plus(span{Lo: child.Position(), Hi: child.Position()})
+		entries := store.Peek(r.Store, func(tx store.Reader) (entries []shard.Entry) {
 			descendShard(tx, child, posting.ID{}, shard.Top(), func(_ posting.ID, v shard.Value) bool {
 				if record, err := posting.Parse(bytes.Clone(v.Record())); err == nil {
 					entries = append(entries, shard.Entry{Shard: home, Record: record})
@@ -63,11 +60,11 @@ func (r *Replica) refileLostChildren(children map[shard.Shard]posting.ID) (unfil
 			})
 			return entries
 		})
-		if err != nil || r.refile(entries) != nil {
-			unfiled = unfiled.plus(span{Lo: child.Position(), Hi: child.Position()})
+		if err := r.refile(entries); err != nil {
+			r.Log.Warn("cannot copy a lost shard's records to their term", "error", err)
 		}
 	}
-	return unfiled
+	return lost
 }
 
 // restore writes what this peer has in some spans anew, on loans, to the terms that lack it.
@@ -96,25 +93,4 @@ func (r *Replica) children() map[shard.Shard]posting.ID {
 		return nil
 	})
 	return found
-}
-
-// leadsTo reports whether quorums send a reader who looks for an ID from one shard on to another.
-func (r *Replica) leadsTo(ctx context.Context, from, to shard.Shard, id posting.ID) bool {
-	if from == to {
-		return true
-	}
-	order := from.OrderOf(id)
-	var next []shard.Handover
-	r.Survey(ctx, from, order, order, transport.Repair, func(pages []wire.Page) bool {
-		for _, page := range pages {
-			for _, h := range shard.Covering(page.Handovers, order) {
-				shown := quorum.Count(pages, func(p wire.Page) bool { return slices.Contains(p.Handovers, h) })
-				if shown >= ring.Quorum && from.Allows(h) && !h.IsClosure() && !slices.Contains(next, h) {
-					next = append(next, h)
-				}
-			}
-		}
-		return len(next) > 0
-	})
-	return slices.ContainsFunc(next, func(h shard.Handover) bool { return r.leadsTo(ctx, from.Child(h, order), to, id) })
 }
