@@ -31,17 +31,17 @@ func (j *job) deliverAll(deliveries []*delivery, record *posting.Record, t *tick
 	b.usable, b.void = context.WithCancel(j.needed())
 	defer b.void()
 	thrifty, handicap := j.isThrifty(deliveries, record), j.handicap(len(deliveries), record)
-	for i, d := range deliveries {
+	for _, d := range deliveries {
 		d.thrifty, d.handicap = thrifty, handicap
 		if len(deliveries) > fewTerms {
 			d.class = bulk
 		}
-		if record.Kind == posting.Post && i == 0 {
+		if record.Kind == posting.Post && isAuthors(d.term.Shard, record) {
 			d.thrifty = j.isThrifty(deliveries[:1], record)
 		}
-		d.seeds = d.thrifty && record.Kind == posting.Post && d.handicap > patience
 	}
-	if record.Kind == posting.Post {
+	j.pack(deliveries, record, t)
+	if record.Kind == posting.Post && isAuthors(deliveries[0].term.Shard, record) {
 		b.author, b.anchored = deliveries[0], make(chan struct{})
 		b.begin(b.author)
 		select {
@@ -92,6 +92,9 @@ func (b *batch) begin(d *delivery) {
 }
 
 func (b *batch) enqueue(d *delivery) {
+	if !b.mayTry(d) {
+		async.Await(b.usable, b.anchored)
+	}
 	if !b.job.maySend(recordFor(d.term.Shard, b.record)) {
 		b.void()
 		b.open.Done()

@@ -54,9 +54,9 @@ type delivery struct {
 	dividedAt shard.Shard
 	// thrifty is set if the record is to go to three replicas at first. The others can copy it from those.
 	thrifty bool
-	// seeds is set if it is to go to only one of those, since the post would otherwise outlast its caller's patience.
-	seeds bool
-	class class
+	// parcel is set if a member is to carry the first try.
+	parcel *parcel
+	class  class
 	// pause is the last wait between two tries.
 	pause time.Duration
 	// queued is when the coming try got in line. It keeps that place while its admission is renewed.
@@ -111,11 +111,11 @@ func writeCost(record *posting.Record, thrifty bool) int {
 
 // cost is the bytes that the next round takes of this peer's upload.
 func (d *delivery) cost(record *posting.Record, t *ticket) int {
+	if d.parcel != nil {
+		return lookupBytes + (len(record.Raw)+writeOverhead+lookupBytes)/len(d.parcel.Homes)
+	}
 	if t.referred.Load() {
 		return ring.Replicas * offerBytes
-	}
-	if d.seeds && !d.tried {
-		return len(record.Raw) + writeOverhead + (ring.Quorum-1)*offerBytes
 	}
 	return writeCost(record, d.thrifty)
 }
@@ -238,6 +238,10 @@ func (j *job) deliver(d *delivery, record *posting.Record, t *ticket, pay func()
 		d.laneTries = 0
 		d.saved = follow(d.term.Shard, false, 0)
 	}
-	d.tried = true
+	// What a carrier has left unproven gets a first try of its own.
+	d.tried, d.parcel = d.parcel == nil, nil
+	if !d.tried {
+		d.setback = nil
+	}
 	return admitted
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// A post must not show under a term unless a purge on another device can find it, even if this one is lost. So its terms
-// wait for its author's shard. But that can take a new post's intent while the gate admits it, which saves a round trip.
+// A post must not show under a term unless a purge on another device can find it, even if this one is lost. So its
+// terms wait for its author's shard. That can take a new post's intent during the admission, which saves a round trip.
 
 // intend returns nil unless the post is new. It otherwise sends its intent, along the routes of the author's shard that
 // are put on the channel, and closes the ticket's intended once a quorum has taken that.

@@ -47,6 +47,8 @@ type job struct {
 
 	// unheardOf says that the record is a post that has just been made, so that its author's shard has nothing to say of it.
 	unheardOf bool
+	// imported says that it is one of many.
+	imported bool
 	// justRead is the network's version of a profile, for an edit's first attempt.
 	justRead *posting.Record
 	// submitted is when the write was accepted, by the lease clock, or long ago after a restart.

@@ -65,7 +65,7 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 	}
 	j := p.newJob(key, t, record)
 	j.overCount, j.alongside, j.unheardOf = overCount, alongside, origin.New && record.Kind == posting.Post
-	j.justRead, j.submitted = origin.current, p.Clock.Elapsed()
+	j.justRead, j.submitted, j.imported = origin.current, p.Clock.Elapsed(), origin.Imported
 	// A purge of any age deletes a post that is dated before it.
 	isBackdated := now.Sub(record.ID.Time()) > api.PurgeSettles
 	j.vigil, j.inTouch = vigil{last: j.submitted, broken: isBackdated}, vigil{last: j.submitted}

@@ -26,6 +26,9 @@ type ticket struct {
 	ahead sync.Map
 	// intended is closed once the author's shard has taken a post's intent.
 	intended chan struct{}
+	// nonce is set if the post is carried for another peer, and receipts are for that. Publisher.mu guards them.
+	nonce    uint64
+	receipts map[shard.Shard]wire.Receipts
 	// attempt ends the lookups that no round has taken, once lapse is called.
 	attempt context.Context
 	lapse   context.CancelFunc
@@ -57,7 +60,8 @@ type lookup struct {
 func (j *job) lookAhead(deliveries []*delivery, post *posting.Record, t *ticket) {
 	// Everything waits for the admission, so its lookup goes first.
 	j.lookAheadAt(deliveries[0].term.Shard, post, t, giveWay, j.intend(deliveries, t))
-	if j.mustYield(len(deliveries)) || !j.Endpoint.AffordsPosting(len(deliveries)*lookupBytes) {
+	shards := len(deliveries)
+	if j.mustYield(shards) || !j.Endpoint.AffordsPosting(shards*lookupBytes) || j.shouldCarry(shards, post) {
 		return
 	}
 	for i, d := range deliveries[1:min(len(deliveries), 1+max(maxAhead-int(j.lookingAhead.Load()), 0))] {
@@ -119,7 +123,7 @@ func (w *writing) routes(ctx context.Context, hints bool) <-chan overlay.Route {
 // wayTo says how to look a shard up. With hints, its contacts may send a post or its tombstone on to a lane.
 // A post's terms wait for its author's shard, so that lookup is not sparing.
 func wayTo(to shard.Shard, record *posting.Record, hints bool) overlay.RouteOptions {
-	how := overlay.RouteOptions{Class: transport.Publish, Sparing: record.Kind != posting.Post || to != shard.Author(record.Author, shard.Posts)}
+	how := overlay.RouteOptions{Class: transport.Publish, Sparing: record.Kind != posting.Post || !isAuthors(to, record)}
 	if hints {
 		how.Note = wire.EncodeNote(wire.Errand{Write: record.ID.Order()})
 	}

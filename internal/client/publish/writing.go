@@ -62,8 +62,8 @@ type writing struct {
 	redirected atomic.Bool
 	// asked holds the IDs of the replicas that have been asked.
 	asked sync.Map
-	// seeding is nil unless the replicas are to copy the record from each other.
-	seeding *seeding
+	// parcel is the delivery's. If it is set, the round only counts the answers that a carrier brings.
+	parcel *parcel
 }
 
 // run returns once the record is saved. The other replicas get it all the same.
@@ -74,14 +74,17 @@ func (w *writing) run() hop {
 		w.firstTried = w.delivery.setback.firstTried
 	}
 	w.stumble = sync.OnceFunc(func() { close(w.stumbled) })
-	if w.delivery.seeds && !w.doubted {
-		w.seeding = &seeding{answered: make(chan struct{})}
+	ask := w.ask
+	if w.parcel = w.delivery.parcel; w.parcel != nil {
+		w.parcel.begin(w.job)
+		ask = w.collect
 	}
 	hints := takesHints(w.write.Shard, w.subject) && w.delivery.refuted < maxRefuted
 	limited, stop := w.ForRound(w.ctx)
 	routes := w.routes(limited, hints)
-	round := quorum.Start(limited, w.Client, routes, w.ask)
+	round := quorum.Start(limited, w.Client, routes, ask)
 	h := w.follow(round, hints)
+	w.noteReceipts(round.Answers())
 	if w.write.Unheard != 0 && reachedNetwork(round) {
 		w.vigil = w.vigil.called(w.Clock.Elapsed(), false)
 	}
@@ -106,12 +109,16 @@ func (w *writing) run() hop {
 	round.Linger()
 	w.lingering.Go(func() {
 		defer end()
+		if !h.saved && w.parcel != nil {
+			return // the carrier has seen to those
+		}
 		if !h.saved {
 			leaveWithDissenters(round, h.onward[0])
 			return
 		}
 		for more := true; more; more = round.Waiting() && round.Next() {
 			w.noteAcks(w.delivery, quorum.Agreeing(round.Answers(), comesTo(wire.Stored)))
+			w.noteReceipts(round.Answers())
 		}
 		w.noteSaving(round)
 	})
@@ -140,6 +147,9 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 	}
 	settled := func(a written) bool { return a.Body.Outcome != wire.Wanted }
 	for repeated := (time.Time{}); round.Next() && !h.hinted; {
+		if w.parcel != nil && !w.parcel.isFresh() {
+			break
+		}
 		answers := round.Answers()
 		stored := quorum.Agreeing(answers, comesTo(wire.Stored))
 		w.noteAcks(w.delivery, stored)
@@ -148,7 +158,9 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 		bare := w.write.Hinted && round.Bare(stored)
 		h.unconfirmed = bare && quorum.Count(answers, comesTo(wire.Unconfirmed)) >= ring.Replicas-ring.Quorum
 		h.saved = quorum.Saves(stored) && !h.unconfirmed
-		if h.saved && bare && round.AwaitsMore() {
+		if h.saved && bare && w.parcel != nil {
+			h.saved = false // the carrier may have kept a denial back
+		} else if h.saved && bare && round.AwaitsMore() {
 			h.saved = false
 			continue
 		}
@@ -159,9 +171,12 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 			h.divided = false
 			break
 		}
-		if w.seeding == nil { // the others are late because they copy, and an appeal would carry the whole record
-			round.Enlist(func(a, b wire.Written) bool { return a.Outcome == b.Outcome })
+		if w.parcel != nil && round.IsSpent() {
+			break
+		} else if w.parcel != nil {
+			continue
 		}
+		round.Enlist(func(a, b wire.Written) bool { return a.Outcome == b.Outcome })
 		h.divided = len(stored) > 0 && len(stored)+quorum.Count(answers, comesTo(wire.Redirected)) >= ring.Quorum
 		if quorum.Count(answers, settled) >= ring.Quorum && time.Since(repeated) > disagreementPause {
 			// The replicas are between two sets, or some have a hand-over that the rest soon will.
@@ -189,9 +204,6 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 		if err != nil || !reply.Serving || len(reply.Set) > 0 || reply.Body.Outcome == wire.Unconfirmed {
 			w.stumble()
 		}
-		if w.seeding != nil && reply.Serving {
-			w.seeding.hear(peerid.TagOf(to.ID), reply.Body.Outcome)
-		}
 	}()
 	to.FirstTried = w.firstTried
 	_, again := w.asked.LoadOrStore(to.ID, nil)
@@ -202,7 +214,6 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 	turn := (to.Nth + int(w.subject.Sum[1])) % ring.Replicas
 	// One that has the post from another term is never spared, since an offer is far less than the copy that it would make.
 	mayWait := !again && !w.ticket.holds(to.ID)
-	seeded := mayWait && w.seeding != nil && w.awaitSeed(ctx, turn)
 	if mayWait && !w.retried && !w.awaitNeed(ctx, turn) {
 		if w.redirected.Load() {
 			return w.offer(ctx, to, habitual)
@@ -215,7 +226,7 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 	w.ticket.referred.Store(holder)
 	// An offer spares the writer's upload, but a replica that lacks the record must then answer twice.
 	spares := w.doubted && (w.thrifty || !w.hasSpareUpload())
-	if !meets && !dissents && !to.IsAppeal() && (again || spares || holder || seeded) {
+	if !meets && !dissents && !to.IsAppeal() && (again || spares || holder) {
 		if reply, err = w.offer(ctx, to, habitual); err != nil || !reply.Serving || reply.Body.Outcome != wire.Wanted {
 			return reply, err
 		}
@@ -223,7 +234,7 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 	write, method := w.write, wire.WriteMethod
 	// Once the record is saved, a silent replica is left to copy it.
 	method.Habitual, method.Needless = habitual, w.saved
-	write.Insists, write.Pass = write.Insists || dissents, w.ticket.pass
+	write.Insists, write.Pass, write.Nonce = write.Insists || dissents, w.ticket.pass, w.ticket.nonce
 	method.Queued = true // in a small network, a long post has hundreds of shards on each peer
 	// An appeal has no room for a long post.
 	write.OffersPost = w.displaced != nil && !to.IsAppeal()
@@ -244,9 +255,7 @@ func (w *writing) isAtAuthor() bool {
 
 func (w *writing) offer(ctx context.Context, to quorum.Target, habitual bool) (wire.Reply[wire.Written], error) {
 	offer := wire.Offer{Shard: w.write.Shard, Record: wire.RefOf(w.subject.ID, w.subject.Sum), Hinted: w.write.Hinted, Insists: w.write.Insists}
-	if w.seeding != nil {
-		w.nameSeed(&offer)
-	}
+	offer.Nonce = w.ticket.nonce
 	method := wire.OfferMethod
 	method.Queued, method.Habitual, method.Needless = true, habitual, w.saved
 	return quorum.Call(w.Client, method, offer)(ctx, to)
@@ -255,18 +264,14 @@ func (w *writing) offer(ctx context.Context, to quorum.Target, habitual bool) (w
 // awaitNeed holds back the write to a fourth or fifth replica, and reports whether it is still to go.
 func (w *writing) awaitNeed(ctx context.Context, turn int) bool {
 	switch {
-	case turn < ring.Quorum, turn == ring.Quorum && w.write.Hinted:
+	case turn < ring.Quorum, turn == ring.Quorum && (w.write.Hinted || w.ticket.nonce != 0):
 		return true
 	case !w.thrifty:
 		return async.Sleep(ctx, giveWay)
 	}
-	patience := w.patienceFor(2)
-	if w.seeding != nil {
-		patience *= 2 // the others must first ask the seed
-	}
 	select {
 	case <-w.stumbled:
-	case <-time.After(patience):
+	case <-time.After(w.patienceFor(2)):
 	case <-w.finished:
 		return false
 	case <-ctx.Done():

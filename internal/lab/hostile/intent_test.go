@@ -51,7 +51,8 @@ func TestAPurgeReachesAPostThatOnlyItsTermsHave(t *testing.T) {
 
 func TestAPostWhoseIntentIsDeclinedWaitsForItsAuthorsShard(t *testing.T) {
 	simulate(t, 20, func(w *world) {
-		w.loseWriterHalfway(on(wire.IntendMethod, func(call[wire.Request[wire.Intent], wire.Reply[bool]]) (wire.Reply[bool], error) {
+		type intendCall = call[wire.Request[wire.Intent], wire.Reply[bool]]
+		w.loseWriterHalfway(on(wire.IntendMethod, func(intendCall) (wire.Reply[bool], error) {
 			return wire.Reply[bool]{Serving: true}, nil
 		}))
 		time.Sleep(due)

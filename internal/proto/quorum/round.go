@@ -100,6 +100,9 @@ func (r *Round[T]) Undisputed() lease.Set {
 	return five
 }
 
+// IsSpent reports whether the lookup is over, and nobody may still answer.
+func (r *Round[T]) IsSpent() bool { return r.lookupOver && !r.Waiting() }
+
 // Expired reports whether the round has run out of time.
 func (r *Round[T]) Expired() bool {
 	return errors.Is(context.Cause(r.driver.ctx), context.DeadlineExceeded)

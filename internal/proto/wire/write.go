@@ -210,6 +210,8 @@ type Write struct {
 	Post       []byte `cbor:"10,keyasint,omitzero"`
 	// Finish goes with a finished tombstone whose post the writer may not show. It is the author's claim on the zero slot.
 	Finish []byte `cbor:"11,keyasint,omitzero"`
+	// Nonce, if set, asks for a receipt of a carried post.
+	Nonce uint64 `cbor:"12,keyasint,omitzero"`
 }
 
 // CutoffAmong returns the one of a replica's records that holds the written post back, or nil.
@@ -229,9 +231,7 @@ type Offer struct {
 	Record  Ref         `cbor:"2,keyasint,omitzero"`
 	Hinted  bool        `cbor:"3,keyasint,omitzero"`
 	Insists bool        `cbor:"4,keyasint,omitzero"`
-	// Seed, if set, is a fellow replica that has just stored the entry with the tag Entry, and can supply it.
-	Seed  peerid.Tag `cbor:"5,keyasint,omitzero"`
-	Entry uint64     `cbor:"6,keyasint,omitzero"`
+	Nonce   uint64      `cbor:"7,keyasint,omitzero"`
 }
 
 // Outcome is the kind of a Written.
@@ -263,6 +263,8 @@ type Written struct {
 	Partial bool `cbor:"4,keyasint,omitzero"`
 	// Replaced says that a tombstone has taken the place of its post in a term's shard.
 	Replaced bool `cbor:"5,keyasint,omitzero"`
+	// Receipt is the replica's signature of this answer, if a Nonce has asked for that.
+	Receipt []byte `cbor:"6,keyasint,omitzero"`
 }
 
 // PutsOff reports whether the answer sends a writer away with no proof and nowhere else to go.

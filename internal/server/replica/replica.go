@@ -71,6 +71,8 @@ type Courier interface {
 	Undelivered(id posting.ID) []byte
 	// Uncleared returns the versions of a profile whose shards a rename has yet to reach.
 	Uncleared(id posting.ID) [][]byte
+	// Carry writes another peer's admitted post to some of its terms.
+	Carry(ctx context.Context, post *posting.Record, carry *wire.Carry) ([]wire.Receipts, error)
 	// IsSaved reports whether a term has a record.
 	IsSaved(ctx context.Context, home shard.Shard, record *posting.Record) (saved, sure bool)
 	// Respell makes one try at writing some stored posts to their late terms, and returns those that need no other.

@@ -37,6 +37,7 @@ func (g *gate) start() {
 	wire.LendMethod.Handle(g.r.Endpoint, g.serveLend)
 	wire.UnsettledMethod.Handle(g.r.Endpoint, g.serveUnsettled)
 	wire.IntendMethod.Handle(g.r.Endpoint, g.serveIntend)
+	wire.CarryMethod.Handle(g.r.Endpoint, g.serveCarry)
 	g.r.workers.Go(g.settleIntents)
 }
 

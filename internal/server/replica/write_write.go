@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
@@ -26,7 +25,9 @@ func (r *Replica) serveWrite(
 	if err != nil {
 		return wire.Reply[wire.Written]{}, err
 	}
-	return r.acknowledge(ctx, request.Body.Shard, wire.RefOf(record.ID, record.Sum), request.Named, func(ctx context.Context) (wire.Written, error) {
+	w, ref := &request.Body, wire.RefOf(record.ID, record.Sum)
+	asked := &wire.Offer{Shard: w.Shard, Record: ref, Hinted: w.Hinted, Insists: w.Insists, Nonce: w.Nonce}
+	return r.acknowledge(ctx, asked, request.Named, func(ctx context.Context) (wire.Written, error) {
 		partial := record.Kind == posting.Profile && r.roleFor(ctx, request.Body.Shard.Position()).mayLack()
 		written, err := r.write(ctx, &request.Body, record)
 		if errors.Is(err, errNoAdmission) {
@@ -44,15 +45,12 @@ func (r *Replica) serveOffer(
 	if err := checkOffer(offer); err != nil {
 		return wire.Reply[wire.Written]{}, err
 	}
-	return r.acknowledge(ctx, offer.Shard, offer.Record, request.Named, func(ctx context.Context) (wire.Written, error) {
+	return r.acknowledge(ctx, offer, request.Named, func(ctx context.Context) (wire.Written, error) {
 		// One that insists may be a look for a post that has been deleted since.
 		mayStore := !offer.Insists && summons.Compelled(ctx) == nil
 		if post, ok := r.gate.admitted.Get(offer.Record); ok && mayStore && r.gate.inForce(post.pass.Slot.Period) {
 			write := wire.Write{Shard: offer.Shard, Hinted: offer.Hinted, Insists: offer.Insists, Pass: post.pass}
 			return r.write(ctx, &write, post.Record)
-		}
-		if offer.Entry != 0 && summons.Compelled(ctx) == nil {
-			r.pullFromSeed(ctx, offer)
 		}
 		// A reference does not say where among its ties a record lies.
 		written := wire.Written{Outcome: wire.Wanted}
@@ -79,18 +77,11 @@ func checkPlacement(e shard.Entry) error {
 	return nil
 }
 
-// pullFromSeed copies an offered entry from a fellow, as the next poll would have.
-func (r *Replica) pullFromSeed(ctx context.Context, offer *wire.Offer) {
-	ctx, cancel := context.WithTimeout(ctx, r.fellowPatience())
-	defer cancel()
-	set := r.RoleAt(offer.Shard.Position()).Set
-	if i := slices.IndexFunc(set, func(p peerid.Peer) bool { return peerid.TagOf(p.ID) == offer.Seed }); i >= 0 {
-		_, _ = r.repair.pull(ctx, set[i], &arrears{tags: []uint64{offer.Entry}}) // or else the writer is asked for it
-	}
-}
-
 // acknowledge runs a request that may end in an acknowledgement, which counts only under a lease.
-func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, record wire.Ref, named lease.Name, run func(context.Context) (wire.Written, error)) (wire.Reply[wire.Written], error) {
+func (r *Replica) acknowledge(
+	ctx context.Context, asked *wire.Offer, named lease.Name, run func(context.Context) (wire.Written, error),
+) (wire.Reply[wire.Written], error) {
+	s, record := asked.Shard, asked.Record
 	rank := rankOf(record, r.recent(posting.FirstAt(record.Order())), r.Clock.Now())
 	hasRoom := summons.Summoned(ctx) || r.Endpoint.StoresRank(rank)
 	// The record is taken even if there is no room for the answer, or a fellow would have to send it.
@@ -98,7 +89,7 @@ func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, record wire.Re
 	if !hasRoom {
 		return wire.Reply[wire.Written]{}, transport.ErrSilent // a refusal would cost as much as an acknowledgement
 	}
-	return answer, err
+	return r.withReceipt(answer, named, asked), err
 }
 
 func (r *Replica) underLease(
