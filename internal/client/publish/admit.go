@@ -217,12 +217,15 @@ func (j *job) ask(record *posting.Record, period uint64, claim *posting.Record) 
 	}
 	p := j.newPetition(b)
 	how := overlay.RouteOptions{Class: transport.Publish, Hurried: !j.retrying && !j.isDuty(), Habitual: j.retrying}
-	round := quorum.Begin(j.ctx, j.Client, p.at, how, p.ask)
+	ctx, stop := j.ForRound(j.ctx)
+	defer stop()
+	round := quorum.Start(ctx, j.Client, j.route(ctx, p.at, how), p.ask)
 	defer round.Close()
 	if claim != nil && !j.retrying {
 		round.Follow(overlay.Route{Peers: j.known.Gate})
 	}
 	r, decided := p.follow(round, b, &j.atGate)
+	noteRoutes(j.Publisher, p.at, round, decided)
 	if claim != nil && r.admission != nil {
 		j.known.Gate = r.signedBy
 	}

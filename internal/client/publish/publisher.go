@@ -18,6 +18,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/network"
+	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/data/text"
@@ -72,6 +73,7 @@ type Publisher struct {
 	turns sync.Map
 	// found are the members' own posts that have lately been shown or cancelled, and nil for those deleted since.
 	found   *lru.Cache[posting.ID, []byte]
+	routes  *lru.Cache[ring.Position, keptRoutes]
 	checker *checker
 
 	// mu guards what follows.
@@ -92,6 +94,7 @@ func Start(cfg Config) *Publisher {
 	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
 	p.queue.schedule.paceWait = p.paceWait
 	p.found, _ = lru.New[posting.ID, []byte](maxJobs) // fails only for a size below 1
+	p.routes, _ = lru.New[ring.Position, keptRoutes](routesKept)
 	p.ctx = p.workers.Open()
 	p.checker = newChecker(p)
 	p.workers.Go(func() { p.checker.run(p.ctx) })

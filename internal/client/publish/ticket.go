@@ -90,7 +90,7 @@ func (j *job) lookAheadAt(
 		}
 		hints := takesHints(to, post)
 		var advised advice
-		for route := range j.Overlay.Route(ctx, to.Position(), wayTo(to, post, hints)) {
+		for route := range j.route(ctx, to.Position(), wayTo(to, post, hints)) {
 			if also != nil {
 				also <- route
 			}
@@ -117,7 +117,7 @@ func (w *writing) routes(ctx context.Context, hints bool) <-chan overlay.Route {
 	}
 	how := wayTo(w.write.Shard, w.subject, hints)
 	how.Habitual = w.retried
-	return w.Overlay.Route(ctx, w.write.Shard.Position(), how)
+	return w.route(ctx, w.write.Shard.Position(), how)
 }
 
 // wayTo says how to look a shard up. With hints, its contacts may send a post or its tombstone on to a lane.

@@ -84,6 +84,7 @@ func (w *writing) run() hop {
 	routes := w.routes(limited, hints)
 	round := quorum.Start(limited, w.Client, routes, ask)
 	h := w.follow(round, hints)
+	noteRoutes(w.Publisher, w.write.Shard.Position(), round, h.saved || len(h.onward) > 0)
 	w.noteReceipts(round.Answers())
 	if w.write.Unheard != 0 && reachedNetwork(round) {
 		w.vigil = w.vigil.called(w.Clock.Elapsed(), false)
