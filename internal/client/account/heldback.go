@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -74,12 +75,15 @@ func (a *Account) isHeldBack(
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	made := a.startFinding(ctx, post.Author, post.ID)
+	made := sync.OnceValue(func() <-chan finding { return a.startFinding(ctx, post.Author, post.ID) })
+	if !origin.Imported { // an import is bound by its upload, and seldom meets a delete
+		made()
+	}
 	if deleted, err := a.wasDeleted(ctx, author, post, d); !deleted {
 		return false, err
 	}
 	// Offline, a delete that is pending here decides.
-	found := (<-made).record
+	found := (<-made()).record
 	return (found == nil || found.Kind != posting.Post) && !a.hasMade(post.ID), nil // another request may have, meanwhile
 }
 
