@@ -56,6 +56,8 @@ The second row also has other work of the same hour. **Every target is missed.**
 
 ## Two round trips: not built
 
+[Intents](intents.md) have since done it.
+
 Skipping the wait for the author's shard gains 85 ms. But a post can then show under its terms while no purge can list
 it, as when a lossy link drops five packets and the phone goes offline.
 
@@ -75,6 +77,8 @@ then sent 55 to 78 kB/s as members, which is the class of summonses, in place of
 in just that way at full size, so we took it out. It is worth another try with a bound on what a neighbour resends.
 
 ## Seeds and ranks stay
+
+[Carriers](carriers.md) have since replaced seeds.
 
 Posts of 140 Chinese characters, in the calm: 2.2 s at the median and 2.4 at the p95 with seeds, and 2.9 and 4.1
 without. That is 20 posts each.
