@@ -110,5 +110,6 @@ func (j *job) wasOnlineAfter(cutoff posting.ID) bool {
 
 // reachedNetwork reports whether any other peer has answered in a round or its lookup.
 func reachedNetwork[T any](round *quorum.Round[T]) bool {
-	return slices.ContainsFunc(round.Routes(), func(r overlay.Route) bool { return !r.Local }) || round.HeardOthers()
+	isNew := func(r overlay.Route) bool { return !r.Wall.IsZero() }
+	return slices.ContainsFunc(round.Routes(), isNew) || round.HeardOthers()
 }

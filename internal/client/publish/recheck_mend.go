@@ -92,6 +92,7 @@ func (p *Publisher) isDeletedAt(ctx context.Context, sites []recheck.Site, recor
 
 // writeAgain makes one try from a site's home, which may no longer lead there, and notes where the record has gone.
 func (j *job) writeAgain(site *recheck.Site, pass wire.Pass) {
+	j.routes.Remove(site.Shard.Position())
 	j.tryOnce(&delivery{term: shard.Term{Shard: shard.Shard{Home: site.Shard.Home}}, class: bulk}, j.record, pass)
 	j.mu.Lock()
 	defer j.mu.Unlock()

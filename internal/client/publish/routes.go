@@ -23,14 +23,16 @@ type keptRoutes struct {
 	found  time.Time
 }
 
-// route is Overlay.Route, or gives the routes that have lately led to a position. A new post needs fresh advice.
+// route is Overlay.Route, or gives the routes that have lately led to a position. A retry or a mend may be due to
+// those, and a new post needs fresh advice.
 func (j *job) route(ctx context.Context, at ring.Position, how overlay.RouteOptions) <-chan overlay.Route {
 	kept := j.keptRoutes(at)
-	if kept == nil || how.Habitual || j.unheardOf && len(how.Note) > 0 {
+	if kept == nil || how.Habitual || j.key == nil || j.unheardOf && len(how.Note) > 0 {
 		return j.Overlay.Route(ctx, at, how)
 	}
 	routes := make(chan overlay.Route, len(kept))
 	for _, route := range kept {
+		route.Wall = time.Time{} // it is no sign of the network
 		routes <- route
 	}
 	close(routes)
