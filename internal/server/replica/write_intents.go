@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/peerid"
@@ -76,12 +77,20 @@ func mayBeCutOff(tx store.Reader, author posting.Key, intent *wire.Intent) bool 
 
 // settleIntents looks for the posts that have not come in time.
 func (g *gate) settleIntents() {
+	// A term may be flagged for long, so the looks for a post grow further apart.
+	nextLook, _ := lru.New[posting.ID, time.Time](maxIntents) // fails only for a size below 1
 	for {
 		open := store.Peek(g.r.Store, intentsIn)
 		for _, intent := range open {
+			now := g.r.Clock.Now()
+			if due, _ := nextLook.Get(intent.ID); now.Before(due) {
+				continue
+			}
 			if g.isSettled(&intent) {
 				// If this fails, the next pass looks again.
 				_ = g.r.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, intentKey(intent.ID)) })
+			} else if intent.IsOver(now) {
+				nextLook.Add(intent.ID, now.Add(now.Sub(intent.ID.Time())/4))
 			}
 		}
 		if len(open) == 0 && !async.Await(g.r.ctx, g.intended) || !async.Sleep(g.r.ctx, intentPause) {
