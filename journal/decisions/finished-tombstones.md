@@ -39,7 +39,7 @@ just write it to them.
 | **A holder that has caught up, and has not met the post, wants three holders or the author** | Chosen. |
 
 Such a holder keeps the tombstone as unfinished. Its fellows then still list the finished one as news, so each is asked
-in turn, and no request had to be added. A device that has no post to show signs a claim on slot 0 of period 0, which a
+in turn, and no request had to be added. The first version forgot that a holder can also bring entries by a visit. A device that has no post to show signs a claim on slot 0 of period 0, which a
 gateway can do too. That costs about 130 bytes a write, and only then.
 
 **Left.** A holder that is making its first copy believes whom it copies from, as does a child that is handed a range.

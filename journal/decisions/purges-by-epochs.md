@@ -132,14 +132,17 @@ posts, those were `saved`, and the phone deleted them when it came back, however
 We had rejected the last, because after a cancel a draft would have two live ids. But a draft with an epoch already
 needed one read, for a deleted twin. The same read now finds a live one, and the draft keeps that id.
 
-The announcement stops only a post that was made after the purge began, by its device's time, and has never been sent.
-So a cancelled purge still holds no ordinary post that was offline. A clock decides only whether to ask.
+The announcement stops only a backdated post that has never been sent, so a cancelled purge holds no ordinary post that
+was offline. One that was made before the purge began goes on, unless the same draft has since been published in the
+new epoch, to which it then yields. An app's cannot be signed anew, and can be doubled so.
 
 **Cost.** A purge's first delete comes a read, an admission and a write later. After a cancel, a draft of those dates
-needs the network, as after a finished purge. A purge that begins while its shard is flagged cannot announce itself. It
-deletes what it can list, and is held if it meets a restart.
+needs the network, as after a finished purge. A purge that begins while its shard is flagged announces the next epoch that
+it can see, and is held if another purge turns out to have that.
 
-**Wrong guess.** That it did not matter which of the two records a replica shows. The announcement has no number, so a
+**Wrong guesses.** That a purge under a flag could do without, if a restart held it: going offline has the same effect.
+That whoever asks for a date's epoch wants it for signing: lists of mutes asked to learn whether their records were
+purged, so after a cancel an unmute was `saved` and its key stayed public. And that it did not matter which of the two records a replica shows. The announcement has no number, so a
 post that was held by it and confirmed was held again by the cutoff.
 
 **Tests.** `TestAPurgeThatStoppedBeforeItsCutoffSparesALaterImport`, `TestAnImportThatIsRepeatedAfterACancelledPurgeMakesNoSecondPost`.

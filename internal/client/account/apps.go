@@ -154,10 +154,10 @@ var errPurgeUnheard = api.Errorf(api.ErrUnavailable,
 
 func (a *Account) composeCutoff(ctx context.Context, app posting.Signer, request api.Purge) (*posting.Record, error) {
 	for pause := time.Duration(0); pause < purgePatience/2 && async.Sleep(ctx, pause); pause = 2*pause + surveyPause {
-		if epoch := a.nextEpoch(ctx, app.Key()); epoch > 0 && a.clock.Confirmed() {
+		if recalls, whole := a.reader.RecallsBy(ctx, app.Key()); whole && a.clock.Confirmed() {
 			order := purgeOrder{Author: app.Key(), Limit: limitOf(request)}
 			order.Until = min(order.Limit, posting.OrderAt(a.publisher.Stamp()))
-			return app.Tombstone(order.recorded(epoch, order.Until).Record)
+			return app.Tombstone(order.recorded(nextEpoch(recalls), order.Until).Record)
 		} else if a.reader.Endpoint.Unanswered() > purgePatience {
 			break
 		}

@@ -55,9 +55,9 @@ type purgeOrder struct {
 	// Begun says that the network has told the time of the order, and Until is that.
 	Begun bool `cbor:"32,keyasint,omitzero"`
 	// Epoch is the one that it has announced, in which other devices sign what they backdate meanwhile.
-	// Unannounced says that the author's shard was in doubt as it began.
-	Epoch       uint16 `cbor:"35,keyasint,omitzero"`
-	Unannounced bool   `cbor:"36,keyasint,omitzero"`
+	// Doubted says that the author's shard may have hidden an earlier purge with that epoch.
+	Epoch   uint16 `cbor:"35,keyasint,omitzero"`
+	Doubted bool   `cbor:"36,keyasint,omitzero"`
 	// Record is the ID of its cutoff, once all that showed is deleted. From then on it cannot be cancelled.
 	Record posting.ID `cbor:"33,keyasint,omitzero"`
 	// given is when it was ordered or confirmed, by the lease clock.
@@ -192,9 +192,8 @@ func (o purgeOrder) copied() purgeOrder {
 
 // resumed returns an order that a start has found. A snapshot passes for a restart, and its leaving may have been
 // cancelled since. So that one takes only what is older than it, until it is asked for again.
-// One that no other device can know of would take what those have backdated since, so it is held.
 func (o purgeOrder) resumed() purgeOrder {
-	if o.Stage == running && (!o.Begun || o.Unannounced && !o.Record.IsCutoff()) {
+	if o.Stage == running && !o.Begun {
 		return o.heldOffline()
 	}
 	o.Restored, o.Unchecked = o.Restored || o.Stage == running && o.Leaving, o.Stage == running

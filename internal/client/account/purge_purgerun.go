@@ -122,15 +122,14 @@ func (r *purgeRun) begin(ctx context.Context) error {
 	return errUnlisted
 }
 
-// announce saves a begun order's epoch on the author's shard, unless that is in doubt, and then lets the order go on.
+// announce saves a begun order's epoch on the author's shard, and then lets the order go on.
 func (r *purgeRun) announce(ctx context.Context, order purgeOrder) error {
 	a := r.account
-	order.Epoch = a.nextEpoch(ctx, r.Author)
-	if order.Unannounced = order.Epoch == 0; !order.Unannounced {
-		begun, _ := r.signer.Tombstone(posting.BegunID(r.Author, order.Epoch, order.Until)) // which is the author's
-		if err := a.publisher.SaveCutoff(ctx, begun); err != nil {
-			return err
-		}
+	recalls, whole := a.reader.RecallsBy(ctx, r.Author)
+	order.Epoch, order.Doubted = nextEpoch(recalls), !whole
+	begun, _ := r.signer.Tombstone(posting.BegunID(r.Author, order.Epoch, order.Until)) // which is the author's
+	if err := a.publisher.SaveCutoff(ctx, begun); err != nil {
+		return err
 	}
 	return a.replacePurge(r.purge, order)
 }
@@ -138,21 +137,23 @@ func (r *purgeRun) announce(ctx context.Context, order purgeOrder) error {
 // number gives the order its cutoff. That of one which spares nothing must also cover the epoch that it has announced.
 func (r *purgeRun) number(ctx context.Context) error {
 	a, epoch := r.account, r.Epoch
-	if epoch == 0 || r.sparesNone() {
-		epoch = a.nextEpoch(ctx, r.Author)
+	recalls, whole := []*posting.Record(nil), true
+	if epoch == 0 || r.sparesNone() || r.Doubted {
+		recalls, whole = a.reader.RecallsBy(ctx, r.Author)
 	}
-	if epoch == 0 {
+	hasItsEpoch := func(c *posting.Record) bool { return c.ID.PurgeEpoch() == epoch && c.ID.Until() != r.Until }
+	switch {
+	case !whole:
 		return errUnlisted
+	case epoch == 0 || r.sparesNone():
+		epoch = nextEpoch(recalls)
+	case slices.ContainsFunc(recalls, hasItsEpoch): // whose posts may be from before this purge, or after
+		return a.replacePurge(r.purge, r.heldOffline())
 	}
 	return a.replacePurge(r.purge, r.recorded(epoch, posting.OrderAt(a.clock.Now())))
 }
 
-// nextEpoch returns that of a new purge, or 0 if the author's recalls may lack some.
-func (a *Account) nextEpoch(ctx context.Context, author posting.Key) uint16 {
-	recalls, whole := a.reader.RecallsBy(ctx, author)
-	if !whole {
-		return 0
-	}
+func nextEpoch(recalls []*posting.Record) uint16 {
 	return min(epochOver(recalls, 0)+1, posting.MaxEpoch)
 }
 

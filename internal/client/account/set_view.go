@@ -126,7 +126,7 @@ func (a *Account) whatBecameOf(
 // isPurged reports whether this peer has heard of a purge that deletes a record.
 func (a *Account) isPurged(author posting.Key, encodedID string) bool {
 	id, _ := posting.ParseID(encodedID) // a read has given it
-	return id.Epoch() < a.publisher.EpochAt(author, id.Time())
+	return a.publisher.IsPurged(author, id)
 }
 
 func (a *Account) setRecord(post *posting.Record) keyset.Record {

@@ -282,9 +282,8 @@ func (j *job) newPetition(b *ballot) *petition {
 		p.request.Record = record.Raw
 	default:
 		p.request.Record = record.Unsigned()
-		if p.request.Unheard = j.unheard(record); p.request.Unheard != 0 && !j.Sent {
-			p.request.Made = uint64(j.Accepted)
-		}
+		p.request.Unheard = j.unheard(record)
+		p.request.Backdated = p.request.Unheard != 0 && j.heedsBegunPurges()
 	}
 	return p
 }

@@ -57,6 +57,8 @@ type job struct {
 	vigil, inTouch vigil
 	// unsent is the post of a delete that ends without a tombstone.
 	unsent *posting.Record
+	// hasNoTwin says that a post's draft has not been published in the epoch of a purge that began after it was made.
+	hasNoTwin bool
 	// anchored says that a post is saved on its author's shard, where a purge will list it.
 	anchored bool
 	// planned is an edit's, until the peer stops.

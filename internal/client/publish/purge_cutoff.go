@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
 	"github.com/murmur-search/murmur/internal/proto/wire"
@@ -70,9 +71,37 @@ func (j *job) isWary() bool {
 	return missed && !j.anchored && !j.caution.Load().Insists
 }
 
+// heedsBegunPurges is true for a backdated post that has never left. A set's record goes with its pack, and has no epoch.
+func (j *job) heedsBegunPurges() bool {
+	isBackdated := time.UnixMicro(j.Accepted).Sub(j.record.ID.Time()) > FutureSlack
+	return isBackdated && !j.Sent && !j.hasNoTwin && !j.record.IsSetRecord()
+}
+
+// yieldToTwin is for a post that was made before a purge began, and so may go out as it is. If that purge has been
+// cancelled, another device may have published the same draft in its epoch.
+func (j *job) yieldToTwin(begun posting.ID) {
+	post := j.record
+	signer, signs := j.secretOf(post.Author)
+	if j.hasNoTwin = !signs; !signs {
+		return
+	}
+	twin, err := signer.Like(post).InEpoch(begun.PurgeEpoch()).Post(post.ID.Time(), post.Text)
+	if err != nil {
+		return
+	}
+	found, sure := j.Find(j.ctx, shard.Author(post.Author, shard.Posts), twin.ID)
+	if j.hasNoTwin = found == nil && sure; found != nil {
+		_ = j.unlessDropped(j.repost) // or else the next attempt comes here again
+	}
+}
+
 // meetCutoff takes in one that stands against the job's post. The next attempt passes it, or waits for the member.
 func (j *job) meetCutoff(cutoff *posting.Record) {
 	j.Hear(cutoff)
+	if cutoff.ID.IsBegun() && uint64(j.Accepted) < cutoff.ID.Until() {
+		j.yieldToTwin(cutoff.ID)
+		return
+	}
 	// A cutoff that is there before the post's request has been answered comes before the post.
 	inRequest, purges := j.age() < patience, cutoff.ID.Covers(j.record.ID)
 	if purges && j.record.IsSetRecord() { // a purge withdraws the sets too

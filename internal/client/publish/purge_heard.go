@@ -3,6 +3,7 @@ package publish
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -39,7 +40,7 @@ func NoteHeard(w store.Writer, author posting.Key, number uint64) error {
 // Hear takes in one of an author's recalls. Failing to can only cost a question.
 func (p *Publisher) Hear(recall *posting.Record) {
 	id, author := recall.ID, recall.Author
-	isNewPurge := id.Until() > 0 && p.epochOf(author, id.Until()-1) < id.PurgeEpoch()
+	isNewPurge := id.Until() > 0 && !slices.Contains(p.purgesOf(author), id)
 	if !isNewPurge && id.Number() <= p.heard(author) {
 		return
 	}
@@ -53,19 +54,27 @@ func (p *Publisher) Hear(recall *posting.Record) {
 
 // EpochAt returns the epoch in which a post of some date passes the purges that this peer has heard of. It is 0 for a
 // date that none covers, so a draft has the same ID on every device for as long as its post is not purged.
-func (p *Publisher) EpochAt(author posting.Key, date time.Time) uint16 {
-	return p.epochOf(author, posting.OrderAt(date))
+func (p *Publisher) EpochAt(author posting.Key, date time.Time) (epoch uint16) {
+	for _, purge := range p.purgesOf(author) {
+		if posting.OrderAt(date) < purge.Until() {
+			epoch = max(epoch, purge.PurgeEpoch())
+		}
+	}
+	return epoch
 }
 
-func (p *Publisher) epochOf(author posting.Key, order uint64) uint16 {
+// IsPurged reports whether this peer has heard of a purge that deletes a post. One that has only begun does not.
+func (p *Publisher) IsPurged(author posting.Key, post posting.ID) bool {
+	return slices.ContainsFunc(p.purgesOf(author), func(purge posting.ID) bool { return purge.Purges(post) })
+}
+
+func (p *Publisher) purgesOf(author posting.Key) []posting.ID {
 	prefix := keyOf(metakey.PurgedPrefix, author)
-	return store.Peek(p.Store, func(tx store.Reader) (epoch uint16) {
+	return store.Peek(p.Store, func(tx store.Reader) (purges []posting.ID) {
 		for key := range store.Under(tx, store.Meta, prefix) {
-			if purge := posting.ID(key[len(prefix):]); order < purge.Until() {
-				epoch = max(epoch, purge.PurgeEpoch())
-			}
+			purges = append(purges, posting.ID(key[len(prefix):]))
 		}
-		return epoch
+		return purges
 	})
 }
 

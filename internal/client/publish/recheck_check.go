@@ -59,12 +59,14 @@ func (j *job) newCheck() check {
 
 // keepCheck is for a write that has no task in the outbox.
 func (j *job) keepCheck() {
-	_ = j.update(j.newCheck().begin) // it is saved all the same
+	_ = j.update(func(w store.Writer) error { return j.newCheck().begin(w, false) }) // it is saved all the same
 	j.checker.added.Raise()
 }
 
 // begin takes the place of the check of an earlier version. A repeated write may have gone to fewer sites.
-func (c check) begin(w store.Writer) error {
+// Only that of a member's own post or profile is required: a delete's must not come out of the reserve, nor may apps'
+// fill a gateway.
+func (c check) begin(w store.Writer, isRequired bool) error {
 	record, err := posting.Parse(c.Record)
 	if err != nil {
 		return err
@@ -76,7 +78,7 @@ func (c check) begin(w store.Writer) error {
 		}
 	}
 	put := func(w store.Writer) error { return c.put(w, record.ID) }
-	if record.Kind == posting.Tombstone || record.IsRemoval() { // whose check must not come out of the reserve
+	if !isRequired {
 		return errors.Join(eraseCheck(w, record.ID), w.IfRoom(put))
 	}
 	return put(w)

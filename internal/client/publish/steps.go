@@ -233,10 +233,10 @@ func (j *job) finish() (err error) {
 	j.mu.Lock()
 	receipt := kept{State: api.Saved, Record: j.Record, Shards: keptShards(j.progress)}
 	j.mu.Unlock()
-	check := j.newCheck()
+	check, isOwn := j.newCheck(), j.looksForGood(j.subject)
 	defer j.checker.added.Raise()
 	return j.update(func(w store.Writer) error {
-		if err := check.begin(w); err != nil {
+		if err := check.begin(w, isOwn); err != nil {
 			return err
 		}
 		if !j.isDuty() {

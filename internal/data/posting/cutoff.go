@@ -82,10 +82,10 @@ func (id ID) Until() uint64 {
 }
 
 // Purges reports whether this is the ID of a purge that deletes a post.
-func (id ID) Purges(post ID) bool { return id.Covers(post) && id.label() != begunLabel }
+func (id ID) Purges(post ID) bool { return id.Covers(post) && !id.IsBegun() }
 
-// Precedes reports whether this is the ID of a purge that would delete a post which was backdated at a later time.
-func (id ID) Precedes(post ID, made uint64) bool { return id.Covers(post) && made >= id.Until() }
+// IsBegun reports whether this is the ID that announces a purge.
+func (id ID) IsBegun() bool { return id.label() == begunLabel }
 
 // Covers reports whether this is the ID of a purge that deletes a post, or will unless it is cancelled.
 func (id ID) Covers(post ID) bool {

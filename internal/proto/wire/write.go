@@ -49,13 +49,13 @@ type Admit struct {
 	Anew   bool       `cbor:"8,keyasint,omitzero"`
 	// Unheard is set for a pending post. It is the lowest number of a cutoff that holds that back.
 	Unheard uint64 `cbor:"9,keyasint,omitzero"`
-	// Made is when a post that has never been sent was made, as an order. A purge that has begun before holds it back.
-	Made uint64 `cbor:"10,keyasint,omitzero"`
+	// Backdated is set for such a post that has never been sent. A purge of its date holds it back once it has begun.
+	Backdated bool `cbor:"10,keyasint,omitzero"`
 }
 
 // IsStoppedBy reports whether the cutoff with an ID holds back the post that is asked about.
 func (a *Admit) IsStoppedBy(cutoff, post posting.ID) bool {
-	return cutoff.CutsOff(post, a.Unheard) || cutoff.Precedes(post, a.Made)
+	return cutoff.CutsOff(post, a.Unheard) || a.Backdated && cutoff.Covers(post)
 }
 
 // Subject parses the claim, or the record if there is none.

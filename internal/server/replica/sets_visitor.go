@@ -152,7 +152,7 @@ func (v *visitor) fetch(ctx context.Context, request wire.Fetch) (last shard.Key
 			return last, 0, err
 		}
 		if take {
-			taken = append(taken, e)
+			taken = append(taken, v.weighFinish(e, v.peer.ID))
 		}
 	}
 	if len(v.believed) > 0 && v.unflag == nil {

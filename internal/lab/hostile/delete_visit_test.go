@@ -7,7 +7,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -34,7 +33,6 @@ func TestAFinishedTombstoneThatOneReplicaOnlyStoresEndsNoDelete(t *testing.T) {
 	simulate(t, 16, func(w *world) { w.check(deleteBesideAFinisher(w, false)) })
 }
 
-// Repair weighs the mark, and a visit does not.
-func TestKnownBugOneReplicasVisitSpreadsAFinishedTombstone(t *testing.T) {
-	simulate(t, 16, func(w *world) { knownbug.Always(w, func() error { return deleteBesideAFinisher(w, true) }) })
+func TestOneReplicasVisitSpreadsNoFinishedTombstone(t *testing.T) {
+	simulate(t, 16, func(w *world) { w.check(deleteBesideAFinisher(w, true)) })
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/keyset"
 	"github.com/murmur-search/murmur/internal/data/posting"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -77,11 +76,10 @@ func TestAListOfMutesCanBeChangedWhereNoPurgeHasBegun(t *testing.T) {
 	}
 }
 
-// A device takes the purge's announcement for its cutoff, and so the list's older records for deleted.
-func TestKnownBugACancelledPurgeKeepsAListOfMutesFromChanging(t *testing.T) {
+func TestAListOfMutesCanBeChangedAfterACancelledPurge(t *testing.T) {
 	for name, change := range changesOfAPack {
 		t.Run(name, func(t *testing.T) {
-			withMutedPack(t, true, func(m mutedPack) { knownbug.Always(m.T, func() error { return change(m) }) })
+			withMutedPack(t, true, func(m mutedPack) { Must(0, change(m)) })
 		})
 	}
 }
@@ -114,12 +112,9 @@ func TestAPurgeThatBeganWithTwoReplicasAwaySparesALaterImport(t *testing.T) {
 	InWorld(t, 12, 100, func(_ *testing.T, w *World) { Must(0, importWhileAPurgeIsOffline(w, 2)) })
 }
 
-// Such a purge announces nothing, and only a restart holds it.
-func TestKnownBugAPurgeThatBeganUnderAFlagTakesALaterImport(t *testing.T) {
+func TestAPurgeThatBeganUnderAFlagSparesALaterImport(t *testing.T) {
 	Long(t)
-	InWorld(t, 12, 100, func(t *testing.T, w *World) {
-		knownbug.Always(t, func() error { return importWhileAPurgeIsOffline(w, 3) })
-	})
+	InWorld(t, 12, 100, func(_ *testing.T, w *World) { Must(0, importWhileAPurgeIsOffline(w, 3)) })
 }
 
 // importTwice has a draft pending on an offline laptop while a phone imports it too.
@@ -144,9 +139,7 @@ func TestADraftThatIsPendingOnOneDeviceAndImportedOnAnotherMakesOnePost(t *testi
 	InWorld(t, 6, 100, func(_ *testing.T, w *World) { Must(0, importTwice(w, false)) })
 }
 
-// The phone signs it in the cancelled purge's epoch, and the laptop's older one passes the announcement.
-func TestKnownBugACancelledPurgeDoublesADraftThatIsPendingElsewhere(t *testing.T) {
-	InWorld(t, 6, 100, func(t *testing.T, w *World) {
-		knownbug.Always(t, func() error { return importTwice(w, true) })
-	})
+// The phone signs it in the cancelled purge's epoch, and the laptop has signed it in none.
+func TestACancelledPurgeDoublesNoDraftThatIsPendingElsewhere(t *testing.T) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) { Must(0, importTwice(w, true)) })
 }
