@@ -75,8 +75,9 @@ func TestAPostThatWasPendingWhenItsPeerStoppedIsNeverRefused(t *testing.T) {
 }
 
 // Otherwise no other device could delete it, should this one go away.
-func TestAPostShowsOnlyOnceItsAuthorsShardHasIt(t *testing.T) {
+func TestAPostShowsOnlyOnceItsAuthorsShardHasItOrItsIntent(t *testing.T) {
 	simulate(t, 12, func(w *world) {
+		w.corrupt(w.replicas(w.writersShard()), shun(transport.ErrSilent, always, wire.IntendMethod.Code))
 		home := shard.Author(w.writer.author(), shard.Posts)
 		var takes atomic.Bool
 		w.corrupt(w.replicas(home), makeExcuses(), []trick{on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) {
@@ -114,8 +115,9 @@ func (w *world) startWithoutAuthorsShard(failure error) {
 }
 
 // Another device could not find it there to delete it.
-func TestASharedIdentitysPostDoesNotShowBeforeItsAuthorsShardHasIt(t *testing.T) {
+func TestASharedIdentitysPostDoesNotShowBeforeItsAuthorsShardHasItOrItsIntent(t *testing.T) {
 	simulate(t, 12, func(w *world) {
+		w.corrupt(w.replicas(w.writersShard()), shun(transport.ErrSilent, always, wire.IntendMethod.Code))
 		w.startWithoutAuthorsShard(transport.ErrSilent)
 		_, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
 		w.check(err)
