@@ -56,7 +56,7 @@ The second row also has other work of the same hour. **Every target is missed.**
 
 ## Two round trips: not built
 
-[Intents](intents.md) have since done it.
+[Intents](../replaced/intents.md) were since built, and removed.
 
 Skipping the wait for the author's shard gains 85 ms. But a post can then show under its terms while no purge can list
 it, as when a lossy link drops five packets and the phone goes offline.

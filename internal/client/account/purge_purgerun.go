@@ -191,7 +191,7 @@ func (r *purgeRun) sweep(ctx context.Context) error {
 func (r *purgeRun) sweepUnsettled(ctx context.Context) error {
 	cutoff, _ := r.signer.Tombstone(r.Record)
 	for r.Record.IsCutoff() {
-		posts, sure := r.account.publisher.Unsettled(ctx, r.Author, func(id posting.ID) bool { return r.takes(id, false) })
+		posts, sure := r.account.publisher.Unsettled(ctx, r.Author)
 		taken := r.taken(slices.DeleteFunc(posts, r.hasDeleted)) // a liar may list those for ever
 		if !sure {
 			return errUnlisted

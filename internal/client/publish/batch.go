@@ -25,7 +25,7 @@ type batch struct {
 }
 
 // deliverAll returns nil once the record is saved on all of the shards. A post's first is its author's, and the others
-// wait for that or for its intent.
+// wait for that. A purge on another device then finds whatever shows, even if this one is lost.
 func (j *job) deliverAll(deliveries []*delivery, record *posting.Record, t *ticket) error {
 	b := &batch{job: j, record: record, ticket: t}
 	b.usable, b.void = context.WithCancel(j.needed())
@@ -44,11 +44,7 @@ func (j *job) deliverAll(deliveries []*delivery, record *posting.Record, t *tick
 	if record.Kind == posting.Post && isAuthors(deliveries[0].term.Shard, record) {
 		b.author, b.anchored = deliveries[0], make(chan struct{})
 		b.begin(b.author)
-		select {
-		case <-b.anchored:
-		case <-t.intended:
-		case <-b.usable.Done():
-		}
+		async.Await(b.usable, b.anchored)
 	}
 	for _, d := range deliveries {
 		if d != b.author {
@@ -60,11 +56,6 @@ func (j *job) deliverAll(deliveries []*delivery, record *posting.Record, t *tick
 		return errAgain
 	}
 	return nil
-}
-
-// mayTry is false for a post's term once its intent has run out, until its author's shard has it.
-func (b *batch) mayTry(d *delivery) bool {
-	return b.author == nil || d == b.author || async.Ready(b.anchored) || b.job.hasLiveIntent()
 }
 
 // begin puts a delivery's next try in line.
@@ -92,9 +83,6 @@ func (b *batch) begin(d *delivery) {
 }
 
 func (b *batch) enqueue(d *delivery) {
-	if !b.mayTry(d) {
-		async.Await(b.usable, b.anchored)
-	}
 	if !b.job.maySend(recordFor(d.term.Shard, b.record)) {
 		b.void()
 		b.open.Done()
@@ -108,9 +96,6 @@ func (b *batch) enqueue(d *delivery) {
 		defer b.open.Done()
 		if b.job.queue.remove(t) {
 			return
-		}
-		if !b.mayTry(d) {
-			b.void() // so the try ends before it has paid
 		}
 		if !b.job.try(b.usable, d, t, b.record, b.ticket) {
 			b.void()

@@ -21,8 +21,6 @@ type known struct {
 	Carded int64
 	// Gate are the replicas that admitted the post. They are asked at once, and count when contacts have named them.
 	Gate lease.Set
-	// Author are those of the author's shard, likewise.
-	Author lease.Set
 }
 
 // cardLasts is how long a card is taken to be saved.
@@ -46,15 +44,10 @@ func (j *job) noteKnown(w store.Writer) error {
 		return nil
 	}
 	next := known{Carded: cmp.Or(j.known.Carded, j.Verifier.Now().Unix()), Gate: j.known.Gate}
-	j.mu.Lock()
-	if len(j.progress) > 0 {
-		next.Author = j.progress[0].replicas
-	}
-	j.mu.Unlock()
 	return store.PutCBOR(w, store.Meta, knownKey(j.subject.Author), next)
 }
 
 // PrepareKnown writes the note that an author's post at that time would have left. The lab's devices start with it.
-func PrepareKnown(w store.Writer, author posting.Key, posted time.Time, gate, own lease.Set) error {
-	return store.PutCBOR(w, store.Meta, knownKey(author), known{Carded: posted.Unix(), Gate: gate, Author: own})
+func PrepareKnown(w store.Writer, author posting.Key, posted time.Time, gate lease.Set) error {
+	return store.PutCBOR(w, store.Meta, knownKey(author), known{Carded: posted.Unix(), Gate: gate})
 }

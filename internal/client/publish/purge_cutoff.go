@@ -71,7 +71,7 @@ func (j *job) isWary() bool {
 	return missed && !j.anchored && !j.caution.Load().Insists
 }
 
-// heedsBegunPurges is true for a backdated post that has never left. A set's record goes with its pack, and has no epoch.
+// heedsBegunPurges is true for a backdated post that has never left. A set's record goes with its pack.
 func (j *job) heedsBegunPurges() bool {
 	isBackdated := time.UnixMicro(j.Accepted).Sub(j.record.ID.Time()) > FutureSlack
 	return isBackdated && !j.Sent && !j.hasNoTwin && !j.record.IsSetRecord()

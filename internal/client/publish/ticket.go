@@ -24,8 +24,6 @@ type ticket struct {
 	referred atomic.Bool
 	// ahead maps the shards that were looked up beside the admission to their lookups, until a round takes them.
 	ahead sync.Map
-	// intended is closed once the author's shard has taken a post's intent.
-	intended chan struct{}
 	// nonce is set if the post is carried for another peer, and receipts are for that. Publisher.mu guards them.
 	nonce    uint64
 	receipts map[shard.Shard]wire.Receipts
@@ -35,7 +33,7 @@ type ticket struct {
 }
 
 func newTicket(ctx context.Context) *ticket {
-	t := &ticket{intended: make(chan struct{})}
+	t := &ticket{}
 	t.attempt, t.lapse = context.WithCancel(ctx)
 	return t
 }
@@ -59,21 +57,18 @@ type lookup struct {
 // lookAhead finds a new post's replicas while it waits for its admission. If it will have to wait behind others too, it finds only its author's.
 func (j *job) lookAhead(deliveries []*delivery, post *posting.Record, t *ticket) {
 	// Everything waits for the admission, so its lookup goes first.
-	j.lookAheadAt(deliveries[0].term.Shard, post, t, giveWay, j.intend(deliveries, t))
+	j.lookAheadAt(deliveries[0].term.Shard, post, t, giveWay)
 	shards := len(deliveries)
 	if j.mustYield(shards) || !j.Endpoint.AffordsPosting(shards*lookupBytes) || j.shouldCarry(shards, post) {
 		return
 	}
 	for i, d := range deliveries[1:min(len(deliveries), 1+max(maxAhead-int(j.lookingAhead.Load()), 0))] {
-		j.lookAheadAt(d.term.Shard, recordFor(d.term.Shard, post), t, giveWay+time.Duration(i)*lookupTime, nil)
+		j.lookAheadAt(d.term.Shard, recordFor(d.term.Shard, post), t, giveWay+time.Duration(i)*lookupTime)
 	}
 }
 
 // lookAheadAt looks a shard up, and then the first lane that a contact advises. It asks no further once two agree.
-// If also is set, it gets the routes too.
-func (j *job) lookAheadAt(
-	to shard.Shard, post *posting.Record, t *ticket, after time.Duration, also chan<- overlay.Route,
-) {
+func (j *job) lookAheadAt(to shard.Shard, post *posting.Record, t *ticket, after time.Duration) {
 	ctx, cancel := context.WithCancel(t.attempt)
 	routes := make(chan overlay.Route, overlay.MaxUsualRoutes)
 	t.ahead.Store(to, lookup{routes, cancel})
@@ -82,25 +77,19 @@ func (j *job) lookAheadAt(
 		defer j.lookingAhead.Add(-1)
 		defer close(routes)
 		defer cancel()
-		if also != nil {
-			defer close(also)
-		}
 		if !async.Sleep(ctx, after) {
 			return
 		}
 		hints := takesHints(to, post)
 		var advised advice
 		for route := range j.route(ctx, to.Position(), wayTo(to, post, hints)) {
-			if also != nil {
-				also <- route
-			}
 			if routes <- route; !hints {
 				continue
 			}
 			first := len(advised) == 0
 			lanes, sure := advised.hear(route, to, post)
 			if first && len(lanes) > 0 {
-				j.lookAheadAt(to.Child(lanes[0], post.ID.Order()), post, t, 0, nil)
+				j.lookAheadAt(to.Child(lanes[0], post.ID.Order()), post, t, 0)
 			}
 			if sure {
 				return

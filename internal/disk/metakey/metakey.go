@@ -66,7 +66,6 @@ const (
 	// Cards is about the cards for posts that the first release left in a store.
 	Cards         = "cards"
 	SignersPrefix = "signers/"
-	IntentPrefix  = "intent/"
 	// LatePrefix comes before the key of each post that may lack late terms, and LateCopyPrefix before that of each
 	// copy under a late term that may have been deleted.
 	LatePrefix     = "late/"

@@ -75,9 +75,8 @@ func TestAPostThatWasPendingWhenItsPeerStoppedIsNeverRefused(t *testing.T) {
 }
 
 // Otherwise no other device could delete it, should this one go away.
-func TestAPostShowsOnlyOnceItsAuthorsShardHasItOrItsIntent(t *testing.T) {
+func TestAPostShowsOnlyOnceItsAuthorsShardHasIt(t *testing.T) {
 	simulate(t, 12, func(w *world) {
-		w.corrupt(w.replicas(w.writersShard()), shun(transport.ErrSilent, always, wire.IntendMethod.Code))
 		home := shard.Author(w.writer.author(), shard.Posts)
 		var takes atomic.Bool
 		w.corrupt(w.replicas(home), makeExcuses(), []trick{on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) {
@@ -115,9 +114,8 @@ func (w *world) startWithoutAuthorsShard(failure error) {
 }
 
 // Another device could not find it there to delete it.
-func TestASharedIdentitysPostDoesNotShowBeforeItsAuthorsShardHasItOrItsIntent(t *testing.T) {
+func TestASharedIdentitysPostDoesNotShowBeforeItsAuthorsShardHasIt(t *testing.T) {
 	simulate(t, 12, func(w *world) {
-		w.corrupt(w.replicas(w.writersShard()), shun(transport.ErrSilent, always, wire.IntendMethod.Code))
 		w.startWithoutAuthorsShard(transport.ErrSilent)
 		_, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
 		w.check(err)

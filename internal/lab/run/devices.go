@@ -21,10 +21,9 @@ func (c client) becomeOwnDevice(author int) time.Duration {
 	}
 	key := past.Signer(author).Key()
 	gate := c.awake.Replicas(shard.Author(key, shard.Claims).Position())
-	own := c.awake.Replicas(shard.Author(key, shard.Posts).Position())
 	// If either step fails, the post meets that failure itself.
 	if _, err := c.identity(c.ctx, session, author); err == nil {
-		_ = session.Store.Update(func(w store.Writer) error { return publish.PrepareKnown(w, key, time.Now(), gate, own) })
+		_ = session.Store.Update(func(w store.Writer) error { return publish.PrepareKnown(w, key, time.Now(), gate) })
 	}
 	return c.now() - start
 }

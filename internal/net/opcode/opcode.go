@@ -63,14 +63,12 @@ const (
 	Refounded uint8 = 170
 
 	Unsettled uint8 = 222
-	Intend    uint8 = 223
 	Carry     uint8 = 224
 )
 
 // names does not compile if two methods share a code.
 var names = [256]string{
 	Unsettled: "unsettled",
-	Intend:    "intend",
 	Carry:     "carry",
 
 	Pair:     "pair",

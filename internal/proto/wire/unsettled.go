@@ -18,6 +18,4 @@ const MaxUnsettled = 4 << 10
 type Unsettled struct {
 	// Deleting are the posts whose tombstones the replica has yet to take to their terms.
 	Deleting [][]byte `cbor:"1,keyasint,omitzero"`
-	// Intents are those whose posts have yet to come.
-	Intents []Intent `cbor:"2,keyasint,omitzero"`
 }

@@ -23,22 +23,17 @@ type gate struct {
 	admitted    *lru.Cache[wire.Ref, admittedPost]
 	loans       *loans
 	cutoffPaces *lru.Cache[cutoffKind, *rate.Limiter]
-	intended    async.Signal
 }
 
 func newGate(r *Replica) *gate {
-	return &gate{
-		r: r, admitted: newAdmitted(), loans: newLoans(), cutoffPaces: newCutoffPaces(), intended: async.NewSignal(),
-	}
+	return &gate{r: r, admitted: newAdmitted(), loans: newLoans(), cutoffPaces: newCutoffPaces()}
 }
 
 func (g *gate) start() {
 	wire.AdmitMethod.Handle(g.r.Endpoint, g.serveAdmit)
 	wire.LendMethod.Handle(g.r.Endpoint, g.serveLend)
 	wire.UnsettledMethod.Handle(g.r.Endpoint, g.serveUnsettled)
-	wire.IntendMethod.Handle(g.r.Endpoint, g.serveIntend)
 	wire.CarryMethod.Handle(g.r.Endpoint, g.serveCarry)
-	g.r.workers.Go(g.settleIntents)
 }
 
 // expireClaims drops claims as their period ends. All peers do so at the same moment, since a lapsed

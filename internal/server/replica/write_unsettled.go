@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"slices"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -26,9 +25,6 @@ func (g *gate) serveUnsettled(
 			unsettled.Deleting, size = append(unsettled.Deleting, post), size+len(post)
 		}
 	}
-	unsettled.Intents = slices.DeleteFunc(store.Peek(g.r.Store, intentsIn), func(i wire.Intent) bool {
-		return !i.ID.By(request.Body) || g.r.holds(shard.KeyAt(home.Home, i.ID))
-	})
 	return reply(role, request.Named, true, unsettled), g.r.checkStore()
 }
 

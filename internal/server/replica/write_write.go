@@ -219,10 +219,7 @@ func (r *Replica) swap(entry shard.Entry) (wire.Written, error) {
 		if held := shard.Value(tx.Get(store.Postings, key[:])); held != nil && tellsMore(held, entry.Record) {
 			written.Others = [][]byte{bytes.Clone(held.Record())}
 		}
-		if entry.Record.Kind != posting.Post {
-			return nil
-		}
-		return tx.Delete(store.Meta, intentKey(entry.Record.ID))
+		return nil
 	})
 	return written, err
 }

@@ -1,3 +1,5 @@
+Removed: a post's terms wait for its author's shard again, [as before](../decisions/quicker-posts.md#two-round-trips-not-built).
+
 # A post in two round trips
 
 ## The problem
@@ -9,7 +11,7 @@ shard, from a device that never returns, would show for good.
 ## Options
 
 Whatever makes it safe must be acknowledged in the first round trip, when the post may still be refused. So it cannot be
-the signed post. [Four ways](quicker-posts.md#two-round-trips-not-built) had been weighed before.
+the signed post. [Four ways](../decisions/quicker-posts.md#two-round-trips-not-built) had been weighed before.
 
 | Option | Verdict |
 |---|---|
@@ -47,7 +49,7 @@ So it gains about 57 ms, for 2 kB and five calls of its own, and a sync at five 
 whole round trip. The lookups had hidden behind it too, and now a silent contact shows. Thrifty posts gain nothing that
 these runs can show, but those on thin links need it. The p95 of seed 1 is 19 posts, and we did not trace its rise.
 
-**The targets of 400 ms, 110 kB and 170 calls are missed.**
+**The targets of 400 ms, 110 kB and 170 calls were missed even so.**
 
 ## Why the lookups stay
 
@@ -62,9 +64,15 @@ network need only keys near the term. A third that is asked later costs the same
 The 45 vouches of the first large runs came before a gate's list kept its sleepers, and counted those that hostile
 callers cause. These runs have 7. We did not run 100,000 peers.
 
-## Left
+## Why it was removed
 
-- If a term cannot be read when an intent is over, and under three replicas still have the intent, a purge does not wait for it. The post is deleted when it is found.
-- A hostile peer that has been sent the post, and keeps it from every honest one, can write it to a term after the look, while its admission lasts.
+It is in 19575ea3. A model-run test of its promises found two faults, with no hostile peer.
 
-**Tests.** `TestAPurgeReachesAPostThatOnlyItsTermsHave`, `TestAPostWhoseIntentIsDeclinedWaitsForItsAuthorsShard`.
+- **A purged post showed for good.** The post reached one replica of its word, its device died, and that replica napped
+  for the 35 s. The other four said that they lacked it, so the intent ended, and a purge was `saved`. The napper then
+  woke, and repair spread the post. Our mistake was to read a whole answer as "on no replica". It only means "not saved".
+- **A refused post kept a purge pending** for as long as one of its words was flagged, since no look was ever sure.
+
+No look can close the first: a sleeper may return at any time. That leaves a lasting record in the author's shard for
+each intent that is not settled, by which a purge would send tombstones to its terms, or a duty at each of 75 replicas
+to check with that shard. The first is the one to try next. We judged 57 ms not worth a wrong answer meanwhile.
