@@ -47,6 +47,8 @@ type job struct {
 
 	// unheardOf says that the record is a post that has just been made, so that its author's shard has nothing to say of it.
 	unheardOf bool
+	// imported says that it is one of many.
+	imported bool
 	// justRead is the network's version of a profile, for an edit's first attempt.
 	justRead *posting.Record
 	// submitted is when the write was accepted, by the lease clock, or long ago after a restart.
@@ -55,6 +57,8 @@ type job struct {
 	vigil, inTouch vigil
 	// unsent is the post of a delete that ends without a tombstone.
 	unsent *posting.Record
+	// hasNoTwin says that a post's draft has not been published in the epoch of a purge that began after it was made.
+	hasNoTwin bool
 	// anchored says that a post is saved on its author's shard, where a purge will list it.
 	anchored bool
 	// planned is an edit's, until the peer stops.

@@ -66,11 +66,13 @@ const (
 	Refounded uint8 = 170
 
 	Unsettled uint8 = 222
+	Carry     uint8 = 224
 )
 
 // names does not compile if two methods share a code.
 var names = [256]string{
 	Unsettled: "unsettled",
+	Carry:     "carry",
 
 	Pair:     "pair",
 	Ping:     "ping",

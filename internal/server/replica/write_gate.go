@@ -33,6 +33,7 @@ func (g *gate) start() {
 	wire.AdmitMethod.Handle(g.r.Endpoint, g.serveAdmit)
 	wire.LendMethod.Handle(g.r.Endpoint, g.serveLend)
 	wire.UnsettledMethod.Handle(g.r.Endpoint, g.serveUnsettled)
+	wire.CarryMethod.Handle(g.r.Endpoint, g.serveCarry)
 }
 
 // expireClaims drops claims as their period ends. All peers do so at the same moment, since a lapsed
