@@ -29,6 +29,9 @@ At first they were on by default in the HTTP API, the command and the page. We t
 **So the answer comes first,** and the page and the command then ask `GET /v1/suggestions`. That does not repeat the search. Those who want both at once give `suggest=true`. A strained network makes none.
 The bytes stay, since a person still gets them. In one run of `murmur-lab tail --parts rare`, 3.1% of the searches took over 400 ms by waiting for suggestions. The p99 was 487 ms with those that waited, and 352 without.
 
+**A hot query gets none.** A new tag's first answers are empty, so its whole crowd turned to the same near queries, which had no relays yet. Asking afterwards does not change that load.
+In the crowd of `TestSuggestionsDoNotSwampANewTag`, three seeds flagged 52, 48 and 77 of 440 answers, against 10, 18 and 4 with no suggestions at all. With this rule four seeds flag 9 to 27.
+
 ## Trending
 
 | Option | Verdict |

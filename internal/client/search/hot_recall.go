@@ -2,6 +2,7 @@ package search
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -43,6 +44,13 @@ func (c recall) seemedHot(home shard.Shard, filter shard.Filter) bool {
 	const lately = 30 * time.Second
 	last, ok := c.served.Peek(hotQuery{home, filter})
 	return ok && time.Since(last.at) < lately
+}
+
+// seemedHotAnywhere is seemedHot for a query's text, at whichever of its terms.
+func (c recall) seemedHotAnywhere(query string) bool {
+	return slices.ContainsFunc(c.served.Keys(), func(q hotQuery) bool {
+		return q.filter.Text == query && c.seemedHot(q.home, q.filter)
+	})
 }
 
 // lastServed returns the relays that may still have a later page of a search.

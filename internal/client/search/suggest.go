@@ -13,9 +13,11 @@ import (
 // minSuggesting is the time that near queries get on a quick link. One that has a result mostly shows it in one round.
 const minSuggesting = 500 * time.Millisecond
 
-// Suggestions returns the near queries that have results. There are none while the network is in trouble.
+// Suggestions returns the near queries that have results. There are none while the network is in trouble, or for a hot
+// query: its whole crowd would turn to the same near ones, which have no relays yet.
 func (r *Reader) Suggestions(ctx context.Context, request api.Request, me Me) ([]string, error) {
-	if _, err := parseSearch(request.Query); err != nil || r.inTrouble() {
+	search, err := parseSearch(request.Query)
+	if err != nil || r.inTrouble() || r.relayed.seemedHotAnywhere(search.String()) {
 		return nil, err
 	}
 	within, cancel := r.inTime(ctx, min(max(stuckTrips*r.Endpoint.TypicalRTT(), minSuggesting), Deadline))
