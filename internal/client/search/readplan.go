@@ -88,7 +88,12 @@ func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, padded bo
 		p.read.Handovers = maxReads
 		s.planRelays(&p)
 	}
+	s.planSenders(&p, link, src, padded)
+	return p
+}
 
+// planSenders decides how many holders send records, and what the read spends to save time.
+func (s *scan) planSenders(p *readPlan, link quorum.Link, src *source, padded bool) {
 	link.Strained = link.Strained && !s.isFar(link.Typical)
 	switch crowded := s.crowded || src.among > 1; {
 	case len(p.given) > 0:
@@ -109,7 +114,6 @@ func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, padded bo
 	if !padded {
 		p.replyBytes = 0
 	}
-	return p
 }
 
 func (s *scan) planRelays(p *readPlan) {
