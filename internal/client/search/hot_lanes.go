@@ -92,8 +92,12 @@ func (p *progress) awaitsRelays(ctx context.Context, holdsSpare bool) bool {
 	return p.mayAskAgain || p.relays && p.awaitsHome()
 }
 
-// joinsWave reports whether a lane is read beside the shards that are under way, however many they are.
-func (p *progress) joinsWave(src *source) bool {
+// joinsWave reports whether a lane is read beside the shards that are under way, however many they are. A read with
+// grace takes a few at a time, or its requests would time out in its own link's queue.
+func (p *progress) joinsWave(ctx context.Context, src *source) bool {
+	if graceOf(ctx) > 0 && p.running >= someLanes {
+		return false
+	}
 	isFellow := func(s *source) bool { return s.reading && s.shard.Range == src.shard.Range }
 	return src.expected || src.shard.IsLane() && slices.ContainsFunc(p.sources, isFellow)
 }

@@ -52,6 +52,22 @@ func (r *Reader) patiently(ctx context.Context, s stride) (context.Context, cont
 	return r.inTime(context.WithValue(ctx, graceKey{}, grace), Deadline+grace)
 }
 
+// persevere looks again with ever more time while shards answer and yet the search gets nowhere. The requests to many
+// lanes can take longer to leave a thin link than a search lasts, and no page counts before the last has come.
+func (r *Reader) persevere(
+	ctx context.Context, f finding, took time.Duration, find func(context.Context) finding,
+) finding {
+	for s := (stride{}); !f.progressed && s.after(f, took, 0).size() < s.size(); {
+		s = s.shorter()
+		within, cancel := r.patiently(ctx, s)
+		began := time.Now()
+		f = find(within)
+		took = time.Since(began)
+		cancel()
+	}
+	return f
+}
+
 func graceOf(ctx context.Context) time.Duration {
 	grace, _ := ctx.Value(graceKey{}).(time.Duration)
 	return grace

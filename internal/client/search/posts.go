@@ -72,6 +72,10 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 
 	debt := r.Endpoint.SearchDebt()
 	found := at.find(within, p.run, limit)
+	if request.Patient {
+		again := func(ctx context.Context) finding { return at.find(ctx, p.run, limit) }
+		found = r.persevere(ctx, found, time.Since(start), again)
+	}
 	results, next := at.page(found, limit)
 	// Pages that borrow one after the other would leave too little upload for the next to end in time.
 	if request.Cursor != "" && next != nil && debt > 0 {

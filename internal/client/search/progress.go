@@ -209,7 +209,7 @@ func (p *progress) startReads(ctx context.Context) bool {
 		if src.reading || src.first && p.beforeHome > 0 || held && !src.sampled {
 			continue
 		}
-		if running >= width && !p.joinsWave(src) || !p.mayRead(src) {
+		if running >= width && !p.joinsWave(ctx, src) || !p.mayRead(src) {
 			break
 		}
 		src.reading, p.running, p.allowance, running = true, p.running+1, p.allowance-1, running+btoi(!src.first)
