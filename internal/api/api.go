@@ -212,7 +212,7 @@ type Request struct {
 	Unmuted bool
 	// Suggest is for Search alone. If nothing matches, the answer waits for its Suggestions.
 	Suggest bool
-	// Patient is for Search alone. It lets that take over 2 s on a link whose round trips leave no time for an answer.
+	// Patient is for Search alone. It lets that take over 2 s on a link that is too slow or thin for an answer by then.
 	Patient bool
 	// Resume is for Watch alone. It carries on a stream that has ended, and is the Since of its last EventCurrent.
 	Resume *time.Time

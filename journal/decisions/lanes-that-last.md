@@ -53,6 +53,10 @@ So shortage may double a width, and no more. **By itself the layout makes no sea
 ## Cost
 
 - A page of 20 older posts from 64 lanes fetches 256 records, where turns fetched under 150. A hot tag's third page is thus a read of every lane, and a large crowd that paged on would swamp them.
+- **A thin uplink cannot pay for that.** An independent, model-run test measured 73 kB of requests for a page from 32 lanes, where turns took 10 kB. At 250 kbit/s no page came in time, and none counts before all lanes have answered.
+  A patient search now looks again with more time, eight lanes at once, and gets through 64. Any other stays flagged (`TestKnownBugAThinLinkGetsNoPageFromManyLanes`). Pacing alone cannot help, since the bytes take 2.3 s.
+  We had weighed turns by their code, and not by this. The cure to try is to pick the lane by a slice of the date, still at the same positions: a reader that knows the widths could then begin with the few lanes just below its cursor.
+  Counts of one lane would be noisier, and a silent term's first page would still need every lane, or a relay.
 - A first page from a sample shows only some of the last 5 s of posts.
 - Words with 25 to 40 posts a second now have a lane. Without a guess at the width that is a second round.
 - A term that cools keeps its lanes until the epoch ends.
