@@ -48,6 +48,19 @@ Single runs in virtual time, of about 3,800 searches, so a p99 is uncertain by s
 | with the last call | 158 / 373 | 389 | 3.0% | 0.18% | 45.8 |
 | and seven holders under strain | 158 / 325 | 364 | 1.6% | 0.23% | 46.1 |
 
+At the benchmark's own size, with suggestions, seeds 21 to 23 pooled, and one lab for both:
+
+    murmur-lab tail --posts FILE --parts PART --seed S
+
+| Part | Before: p50 / p99, ms | Over 300 ms | kB | With this entry and [unmarked pages](unmarked-people.md) | Over 300 ms | kB |
+|---|--:|--:|--:|--:|--:|--:|
+| `rare` | 148 / 343 | 2.1% | 93 | 148 / 293 | 0.85% | 97 |
+| `people` | 167 / 663 | 8.9% | 91 | 162 / 446 | 4.2% | 74 |
+| `rare --dying --set peers=1200`, ranges that kept three replicas | 154 / 473 | 5.0% | 87 | 154 / 469 | 2.8% | 90 |
+
+The seeds' own p99s were 353, 338 and 335 against 301, 299 and 285 for rare words, and 721, 635 and 662 against 462, 452 and 401 for people.
+After the deaths 1.6% of the answers were flagged before, and 1.8% now. Those are the p99 there, which no hedge moves.
+
 ## What was tried for the hot tag
 
     murmur-lab run tail-tag --peers 700 --for 18s --seed 1 --posts FILE
@@ -73,4 +86,5 @@ and the contacts are busy, so it asks them one at a time. Relays that a reader d
 
 - **The median.** Hearing the holders still costs it 13 ms. Over half of the reads have a silent holder, and wait 80 ms for it. Ending at six pages would give back about 8 ms (estimated), and let six liars win by being quick.
 - **Flags,** 0.2 to 0.5%. Those that were traced had under four holders that were awake and had a lease, or met a contact's false route. More hedges cannot help the former.
-- **Bytes.** A quarter of them are tickets, since six contacts each tell seven holders, and 45% are letters. Giving the ticket to four contacts would save 3 kB (estimated).
+- **Suggestions** double the bytes of searches for rare words, from about 50 kB to 97, since each empty answer is followed by up to eight searches.
+- **Other bytes.** A quarter of them are tickets, since six contacts each tell seven holders, and 45% are letters. Giving the ticket to four contacts would save 3 kB (estimated).

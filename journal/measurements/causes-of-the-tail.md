@@ -4,6 +4,8 @@
 These are the answers of [the benchmark](../../docs/verify/tail.md) in its first form, with the fifth release's peer. It [understates all three](../decisions/lab-tail.md#against-the-run-of-400000), so they are causes, and may not be all.
 Tables pool three seeds, with two of `words` in its small form. Counts of single searches are from the calls in `searches.jsonl`, of one more run with seed 1.
 
+Cures have followed for [suggestions](../decisions/finding-more.md#suggestions), [people](../decisions/unmarked-people.md) and [rare words](../decisions/rare-words.md). The last entry also has the trial of probes for relays, which gained nothing.
+
 ## All searches
 
 | Over 400 ms, % of all searches | Suggestions | 3+ rounds | 2 rounds | Refused | Relays | Slow link | Other |
