@@ -103,4 +103,4 @@ Two minutes draw about five faults, and the old code did not collapse under thos
 - Clients have no sign of short processors. Members could mark their answers for delay, but marks also make searches thrifty, and that was not measured.
 - The onset of an overload is still a flood and a lull. Short of disk, the first 15 s save about 60% of the capacity. Short of processor time, some 30 answers are flagged among twelve peers.
 - Searches have no brake but the turnstile, which needs a hundred under way at one peer. Twelve slow processors that answer 95 a second answered 10 when asked for 300, and all within 10 s of the end.
-  Shedding by delay would refuse searches on a link that is only slow, so it was not built.
+  Shedding by delay would refuse searches on a link that is only slow, so it was not built. [It has been since](shedding-together.md), and clients now get marks for a long queue.

@@ -33,4 +33,4 @@ In a cut every search runs out of time too. At first 16 slow searches together c
 got refusals where they are promised a partial answer. Waits and completions cannot tell the two apart without first refusing some, so the number does: over 100 under way.
 
 That leaves two faults. A peer that is asked for over 80 searches a second during a cut refuses some. And a peer that can answer fewer than 80 a second is not
-protected between its capacity and that rate. The time that its own requests wait for upload would tell, and was not tried.
+protected between its capacity and that rate. The time that its own requests wait for upload would tell, and [now does](shedding-together.md#shedding-searches).
