@@ -26,7 +26,7 @@ is, and the lookups pass while the carrier works. They are most of what the writ
 
 **Wrong guesses.** We first had carriers write to three replicas. The writer then looked at every shard again after 4 s,
 which cost an import 16 offers a post. We also carried an import's post only when the upload was short at that moment,
-so about three shards a post went directly and kept it short. With both changed it went from 4.3 posts a second to 5.6.
+so about three shards a post went directly and kept it short. With both changed, and one read less, it went from 4.3 posts a second to 5.6.
 
 ## What it gains
 
@@ -35,10 +35,16 @@ one run: 31 posts at 128 kbit/s, 9 long ones, and an import of 500. Each row add
 
 | | Thin link: p50 / p95, s | Own / all, kB | Long post, s | Own / all, kB | Import, posts a second | Own kB |
 |---|--:|--:|--:|--:|--:|--:|
-| Seeds, with intents | 2.1 / 3.7 | 35 / 78 | 1.16 | 180 / 562 | 2.3 | 44 |
-| Carriers and the rest | 1.0 / 1.5 | 16 / 88 | 0.88 | 119 / 1,068 | 5.6 | 16 |
+| Seeds | 1.94 / 3.2 | 33 / 69 | 1.16 | 183 / 573 | 2.3 | 44 |
+| Carriers, and one read less for an import | 0.93 / 1.4 | 13 / 84 | 0.87 | 108 / 1,101 | 4.4 | 20 |
+| Routes are reused for five minutes | 0.91 / 1.4 | 12 / 80 | 0.88 | 123 / 1,084 | 5.5 | 16 |
 
-So few members favour the old way, since a replica that has the post takes an offer in place of a write.
+So few members favour the old way, since a replica that has the post takes an offer in place of a write. We ran no
+storm with carriers.
+
+A reused route is one on which all contacts and replicas agreed, and a write succeeded. A set that has been replaced
+acknowledges nothing, so an old route can only cost time. A retry and a mend look the shard up anew, since the route may
+be what failed. Our first version also took a reused route for a sign that the device was online.
 
 ## What it costs
 
