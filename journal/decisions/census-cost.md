@@ -37,3 +37,19 @@ The two that were still on their way counted as silent, so its own baseline neve
 A borrower takes three censuses, with their pulls, for a member's one, and in a large network it cannot lend. Every peer of the storm naps within the hour, so lenders would have run short.
 Now a borrower that most of its voters have seated waits for the votes that enrolling takes.
 In seed 3 all had then enrolled 25 s after the waking, and the calm that followed had half as many calls of censuses as that of seed 1.
+
+## Why a storm's censuses came every 3 s
+
+A log of rounds showed bursts of four, a tenth of a second apart. A member starts a census at once when it has admitted 3% of its table since the last, and the lab's `cold` tables hold 50 to 130, so that is two to four records.
+Half of those were only later records of members that it listed already. They no longer count.
+
+    murmur-lab run storm --mode virtual --peers 300 --load 1 --for 25s --seed 1 --set data=2 --set warmup=20s --set lead-in=5s --set settle=5s --log
+
+| One run each | Whole members' rounds | Digests, bytes/s a peer | Polls | Upkeep of a member, kbit/s |
+|---|--:|--:|--:|--:|
+| Before | 2,707 | 590 | 813 | 39.3 |
+| After | 2,304 | 472 | 862 | 38.6 |
+
+That is within the noise of the whole, and far from the aim of 22. A table of 512 takes 17 admissions to wake, so most of the excess belongs to the lab's small tables.
+A census that hears about 21 is one that met a silent voter, which costs four more votes, or that was pressed for motions. With 6% silent, about a third of all openings meet one (computed).
+Polls are 44% of upkeep. Polls that go both ways were not built. They would save about 4 kbit/s (computed), and the answering side could date the report that it is handed only by the exchange before, which takes a beat off its lease.
