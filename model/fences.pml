@@ -1,6 +1,6 @@
 /*
  * A re-formed set that saves past five voters, where tables hold part of the ring.
- * The five act as one, and so do their three old neighbours, who can fence them. A replica takes their word.
+ * The five act as one, and so do their four old neighbours, who can fence them. A replica takes their word.
  * Cuts come and go, and any peer may become Whole on whatever it reaches, as newcomers can beside a cut along the ring.
  *
  * Property: the five are not Whole without a break while the replica may save without them.
@@ -11,7 +11,7 @@
 #define FENCE_BY_DROP   2
 #define SHARES_OVERLAP  3
 #define FENCE_THE_NEAR  4
-#define THREE_FENCE     5
+#define FOUR_FENCE      5
 #define RETURN_BREAKS   6
 #define RETURN_UNFENCES 7
 #define BREAK_UNFENCES  8
@@ -63,7 +63,7 @@ end:	do
 	:: d_step { old -> old = 0; fences = 0; printf("the neighbours borrow, or are replaced by newcomers\n") }
 	:: d_step { fences -> backup = 1; printf("their disks are copied\n") }
 	:: d_step { fences = backup && !rule(NOT_ON_DISK); printf("they restart from the copies\n") }
-	:: d_step { cut && !away && (fences || !rule(THREE_FENCE)) -> taken = 1; printf("the replica takes their word\n") }
+	:: d_step { cut && !away && (fences || !rule(FOUR_FENCE)) -> taken = 1; printf("the replica takes their word\n") }
 	:: d_step { !away -> away = 1; printf("the replica is away\n") }
 	:: d_step { away -> away = 0; taken = taken && !rule(BREAK_UNFENCES); printf("it is back, with a break\n") }
 	:: d_step { rooted -> rooted = 0; taken = 0; printf("it is replaced by one with no past\n") }

@@ -71,9 +71,11 @@ func (s *State) strikeEvicted(c *Census, now Time) {
 		total, kept = total+btoi(st.counts), kept+btoi(st.counts && st.live && !st.struck)
 	}
 	mayStrike := s.Borrows() || sparesBy(c.share(), kept, total) || kept == s.live() && s.tableIsEveryone(c)
+	// After a mass loss a drop takes the strikes of nearly all who are left, and of those with unlucky samples too.
+	strikes := s.level == Whole || c.large && mayStrike && !s.Borrows()
 	for i := range s.seats {
 		st := &s.seats[i]
-		if st.listed && !st.live && (s.level == Whole && (mayStrike || !st.counts) || st.longGone(now)) {
+		if st.listed && !st.live && (strikes && (mayStrike || !st.counts) || st.longGone(now)) {
 			s.strike(st)
 		}
 	}

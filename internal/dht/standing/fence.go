@@ -14,6 +14,9 @@ import (
 // two baselines can differ.
 const fenceGaps = 24
 
+// Fencers is how many of a range's voters must call a member fenced.
+const Fencers = 4
+
 // mayFence reports whether this peer and a member that leaves its table now have had nearly the same baseline.
 // A peer that has only just enrolled may have taken the member from a stale table.
 func (s *State) mayFence(m Member, now Time) bool {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
@@ -64,7 +65,7 @@ func (w *world) takeFences(at int, said map[*peer][]*peer) {
 	for i, live := 1, 0; live < ring.Replicas && i < len(w.ring); i++ {
 		q := w.ring[(at-i+len(w.ring))%len(w.ring)]
 		if live += btoi(p.table[q]); !p.table[q] {
-			p.fenced[q] = p.fenced[q] || words[q]+min(liars, ring.Quorum-1) >= ring.Quorum
+			p.fenced[q] = p.fenced[q] || words[q]+liars >= Fencers
 			passed = append(passed, q)
 		}
 		if !p.fenced[q] {
@@ -110,15 +111,14 @@ func TestAThirdOfALargeNetworkIsFencedByItsNeighbours(t *testing.T) {
 }
 
 // Newcomers count none of those whom their side has evicted, so they are Whole ever nearer to a cut along the ring.
-// This begins where that ends, with all of one side new.
-func TestNewcomersThatHaveSpreadToACutAlongTheRingFenceNobody(t *testing.T) {
-	long.Test(t)
+// This begins where that ends, with all of one side new, and returns any rivalry. Some of the first nine lie.
+func creepToACut(t *testing.T, liars int) (rivalry error) {
 	w := sparseWorld(t, 60, 1)
 	near, far := w.ring[:60], w.ring[60:]
 	w.cut(far)
 	w.run(time.Minute)
-	for _, p := range near {
-		p.State = New(p.self, w.now)
+	for i, p := range near {
+		p.State, p.lies = New(p.self, w.now), i < ring.Voters && i >= ring.Voters-liars
 		w.evict(p, far...)
 		w.admit(p, near...)
 		for i := range p.seats {
@@ -127,8 +127,26 @@ func TestNewcomersThatHaveSpreadToACutAlongTheRingFenceNobody(t *testing.T) {
 		p.enrol(w.now.Unix)
 		p.wholeArc, p.breaks = p.arc, p.mended+1
 	}
+	for _, q := range far {
+		q.evicted = false // no liar tells them
+	}
+	w.rivalry = &rivalry
 	w.run(2 * time.Minute)
 	w.expect(Whole, near[0], far[30])
+	return rivalry
+}
+
+func TestNewcomersThatHaveCreptToACutAlongTheRingFenceNobody(t *testing.T) {
+	long.Test(t)
+	if err := creepToACut(t, Fencers-1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownBugFourLiarsInventAFenceBesideACutAlongTheRing(t *testing.T) {
+	long.Test(t)
+	rivalry := creepToACut(t, Fencers)
+	knownbug.Always(t, func() error { return rivalry })
 }
 
 // The cut takes runs of five from each side in turn, so that many ranges have rival sets.

@@ -121,3 +121,20 @@ func TestTheShareStaysHighWhileManyVotersTakeTheNetworkForSmall(t *testing.T) {
 	w.census(most[0])
 	w.expect(Split, most[0])
 }
+
+// The two would lend it their level. But a borrower lends none, so the rest would soon have nobody to borrow from.
+func TestTwoDissentersCostNoSurvivorOfAMassLossItsBaseline(t *testing.T) {
+	long.Test(t)
+	w := grownWorld(t, clearlyLarge)
+	most := w.peers[:(clearlyLarge*largeShare+99)/100]
+	p, dissenters := most[0], most[1:3]
+	w.cut(most)
+	w.skip(Term)
+	w.census(most[1:]...)
+	for _, d := range dissenters {
+		w.evict(d, p)
+	}
+	if w.census(p, p); p.Borrows() {
+		t.Errorf("%v borrows", p)
+	}
+}

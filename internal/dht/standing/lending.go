@@ -43,9 +43,8 @@ func (c *Census) OutnumberedLenders() (lenders []peerid.Peer) {
 func (c *Census) refused() bool {
 	against := c.others(func(v *voter) bool { return v.enrolled() && v.Seat != Seated })
 	everyone := c.asked == len(c.voters) && (c.over || c.hopeless())
-	if c.large && 100*against <= manyShare*c.others((*voter).enrolled) {
-		return false // after a mass loss a few would be enough, and each that gave way would cost the rest a vote
-	}
+	// After a mass loss a few against would be enough, and each peer that gave way would cost the rest a vote.
+	everyone = everyone && (!c.large || reaches(ampleShare, c.Answers(), c.asked))
 	return against > 0 && (2*against > c.others((*voter).enrolled) || everyone && c.carries(func(v *voter) bool { return v.heard }))
 }
 

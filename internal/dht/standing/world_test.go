@@ -40,6 +40,8 @@ type world struct {
 	leastTable int
 	// passedOver counts the times that a peer has come to save without another, by fences.
 	passedOver int
+	// rivalry, if set, takes what checkSides finds, and the story goes on.
+	rivalry *error
 	// revived says that some peer has adopted a baseline.
 	revived bool
 }
@@ -473,7 +475,9 @@ func (w *world) checkSides() {
 				rivals = append(rivals, p)
 			}
 		}
-		if len(rivals) >= ring.Quorum {
+		if len(rivals) >= ring.Quorum && w.rivalry != nil {
+			*w.rivalry = fmt.Errorf("%v is whole, while %d save without it", q, len(rivals))
+		} else if len(rivals) >= ring.Quorum {
 			for _, p := range w.peers {
 				w.t.Log(w.now.Elapsed, p, w.level(p), "apart from the whole one:", w.apart(p, q))
 			}

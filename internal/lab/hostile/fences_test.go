@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 )
@@ -75,5 +76,26 @@ func TestKnownBugARangeThatLosesAllItsHoldersSavesNothingInALargeNetwork(t *test
 			_, err := w.trySaveWithin(fencedWithin)
 			return err
 		})
+	})
+}
+
+// A gate grants nothing in the period of a loss. Its replicas that nap later have copied what it has granted since.
+func TestNapsDoNotShutAGateThatHasLostReplicas(t *testing.T) {
+	simulate(t, 24, func(w *world) {
+		w.rules.Period = time.Minute
+		gate := w.from(shard.Author(w.writer.author(), shard.Claims).Position())
+		w.start()
+		for _, d := range gate[:ring.Quorum] {
+			d.host.Unplug()
+		}
+		time.Sleep(3 * due)
+		setState(gate[3:5], simnet.Asleep)
+		time.Sleep(3 * due)
+		time.Sleep(time.Until(time.Now().Truncate(w.rules.Period).Add(w.rules.Period)))
+		setState(gate[3:5], simnet.Awake)
+		time.Sleep(due)
+		w.restart(gate[5])
+		time.Sleep(due)
+		w.saveWithin(due)
 	})
 }

@@ -5,54 +5,60 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
-	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/dht/lease"
 	"github.com/murmur-search/murmur/internal/dht/standing"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
 )
 
 // A re-formed set saves writes once most voters of each set that it has passed over either answer or are fenced.
-// A member takes another for fenced on the word of three voters, and then says so itself, until it has a break or
-// the other is back. So the word outlasts those who first gave it.
+// A holder takes a member for fenced on the word of four voters, and then says so itself, until it has a break or
+// the member is back. So the word outlasts those who first gave it.
+
+// fences sorts the absent members of the sets that a table's stretches have passed over, by their tags.
+type fences struct {
+	fenced, missing []uint32
+	// earlier are the missing that were fenced before a break. That counts as the peer's own word, and only to itself.
+	earlier []uint32
+}
 
 // noteFences brings the table's fences up to date, from those of the table before it and the partners' replies.
 func (l *leasing) noteFences(old, t *table, stands standing.Report, now time.Duration) {
-	kept, own := old.fenced, []uint32(nil)
+	before, next := old.fences, fences{}
 	if stands.Breaks != old.breaks {
-		kept = nil
+		before = fences{earlier: slices.Concat(before.fenced, before.earlier)}
 	}
-	if t.fenced, t.missing = nil, nil; !slices.ContainsFunc(t.stretches, (stretch).passesOver) {
-		for i := range t.stretches {
-			t.stretches[i].fenced = false
-		}
-		return
-	}
-	own = l.ownFences()
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	for i := range t.stretches {
 		s := &t.stretches[i]
-		if !s.passesOver() {
+		if !s.held() || !s.Reformed() {
 			s.fenced = false
 			continue
 		}
-		for _, m := range slices.Concat(s.Forced...) {
-			switch tag := lease.Tag(m.ID); {
-			case s.Named.Has(m.ID) || slices.Contains(t.fenced, tag) || l.Overlay.Lists(m):
-			case slices.Contains(kept, tag) || l.fencers(s, tag, own, now) >= ring.Quorum:
-				t.fenced = append(t.fenced, tag)
-			case !slices.Contains(t.missing, tag) && len(t.missing) < lease.MaxPool:
-				t.missing = append(t.missing, tag)
-			}
-		}
+		l.mu.Lock()
+		l.sortAbsent(s, &before, &next, now)
+		fenced := s.Fences(l.renewer, l.reportsOn(s, now).all, next.fenced)
+		l.mu.Unlock()
 		// Others that are silent must have been ousted once. Later naps do not stop it.
-		s.fenced = s.Fences(l.renewer, l.reportsOn(s, now).all, t.fenced) && (s.fenced || l.Overlay.Ousted(l.arcOfSets(s)))
+		s.fenced = fenced && (s.fenced || l.Overlay.Ousted(l.arcOfSets(s)))
+	}
+	next.earlier = among(next.missing, before.earlier)
+	t.fences = next
+}
+
+// sortAbsent adds the members that a stretch misses to the next fences. It needs Replica.mu.
+func (l *leasing) sortAbsent(s *stretch, before, next *fences, now time.Duration) {
+	own := append(l.ownFences(), before.earlier...)
+	for _, m := range slices.Concat(s.Forced...) {
+		switch tag := lease.Tag(m.ID); {
+		case s.Named.Has(m.ID) || slices.Contains(next.fenced, tag) || l.Overlay.Lists(m):
+		case slices.Contains(before.fenced, tag) || l.fencers(s, tag, own, now) >= standing.Fencers:
+			next.fenced = append(next.fenced, tag)
+		case !slices.Contains(next.missing, tag) && len(next.missing) < lease.MaxPool:
+			next.missing = append(next.missing, tag)
+		}
 	}
 }
 
-func (s stretch) passesOver() bool { return s.held() && s.Reformed() }
-
-// fencers counts the voters of a stretch that call a member fenced. It needs Replica.mu.
+// fencers counts the voters of a stretch that call a member fenced.
 func (l *leasing) fencers(s *stretch, tag uint32, own []uint32, now time.Duration) int {
 	return quorum.Count(s.Named, func(voter peerid.Peer) bool {
 		if voter.ID == l.self {
@@ -75,7 +81,7 @@ func (r *Replica) fencedAmong(missing []uint32, t *table, stands standing.Report
 	if len(missing) == 0 || len(missing) > lease.MaxPool || stands.Level != standing.Whole || stands.Breaks != t.breaks {
 		return nil
 	}
-	return among(missing, append(r.ownFences(), t.fenced...))
+	return among(missing, append(r.ownFences(), t.fences.fenced...))
 }
 
 func among(asked, tags []uint32) []uint32 {

@@ -142,7 +142,6 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 	next.noteBreak(rivalled, l.sureAt, l.Clock.Now(), level == standing.Split)
 	l.noteFences(old, next, stands, now)
 	l.callRolls(next, stands, now)
-	l.noteBarred(next, stands)
 	changed := !next.sameOnDisk(old)
 	if changed {
 		if err := errors.Join(l.stamps.begin(l.Store), next.save(l.Store, l.changes.run)); err != nil {
@@ -169,15 +168,6 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 		l.needy, l.chosen = needy, now
 	}
 	return l.hasten(next, renamed, now)
-}
-
-func (l *leasing) noteBarred(t *table, stands standing.Report) {
-	unconfirmed := l.Overlay.Unconfirmed()
-	for i := range t.stretches {
-		if s := &t.stretches[i]; unconfirmed || !s.held() || !l.maySave(s, s.Lo, stands) {
-			s.barred = l.Clock.Now()
-		}
-	}
 }
 
 // follow returns the table as it fits the view, and whether the view's near part is new.

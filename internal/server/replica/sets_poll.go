@@ -69,7 +69,7 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 	r.mu.Lock()
 	in, last := p.interest, p.heard
 	request := wire.Poll{Arc: in.arc, Cursor: p.cursor, Seen: p.digest, Confirm: r.table.Load().toConfirm(p), Disk: disk, Recall: in.rollSince != 0 || r.needsMemories(), RollSince: in.rollSince}
-	request.Knock, request.OnCopy, request.Missing = p.knocking.wanted, r.stamps.forked, r.table.Load().missing
+	request.Knock, request.OnCopy, request.Missing = p.knocking.wanted, r.stamps.forked, r.table.Load().fences.missing
 	r.mu.Unlock()
 	request.Unneeded, request.Watch = r.unneeded(), in.watch
 

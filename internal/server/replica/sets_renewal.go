@@ -145,11 +145,18 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) {
 func (l *leasing) takeLease(s *stretch, state lease.State, now time.Duration, wall time.Time) {
 	day := wall.Add(lease.DoubtLasts).Unix()
 	state.DoubtUntil, state.BrokenUntil = min(state.DoubtUntil, day), min(state.BrokenUntil, day)
-	if !s.lately(now) {
-		s.resumed, s.roll = wall, roll{}
+	lapsed := !s.lately(now)
+	if lapsed {
+		s.roll = roll{}
 	}
-	if state.DoubtUntil > s.DoubtUntil && !state.Reformed() {
-		s.resumed = wall.Add(lease.Term) // those that it has passed over may have a lease until then
+	switch {
+	case lapsed && (state.DoubtUntil == 0 || state.BrokenUntil != 0):
+		s.resumed = wall
+	case lapsed || state.DoubtUntil > s.DoubtUntil && !state.Reformed():
+		// The set has gone on since its doubt began, with this peer or without. Those passed over had a lease then.
+		if ended := time.Unix(state.DoubtUntil+1, 0).Add(lease.Term - lease.DoubtLasts); ended.After(s.resumed) {
+			s.resumed = ended
+		}
 	}
 	s.State, s.stuck, l.steady = state, time.Time{}, l.steady || state.Proven && !l.suspect
 	l.handovers.renewed(s)

@@ -50,11 +50,9 @@ type stretch struct {
 	dissent dissent
 	// tried is when a renewal was last attempted.
 	tried time.Duration
-	// resumed is when it last got a lease after a spell without one.
+	// resumed is the last time at which others may have served in place of its set.
 	resumed time.Time
-	// barred is when its set last had to leave writes to others who might be going on without it.
-	barred time.Time
-	roll   roll
+	roll    roll
 	// fenced says that none of the sets that it has passed over can be going on.
 	fenced bool
 }
@@ -94,8 +92,7 @@ type table struct {
 	stretches []stretch
 	// breaks is the count of the standing's breaks that the stretches take account of.
 	breaks int
-	// Of the members that its re-formed sets pass over, fenced has the tags of those that are, and missing of the others.
-	fenced, missing []uint32
+	fences fences
 	// stepped is when it was published.
 	stepped time.Duration
 }
@@ -256,9 +253,6 @@ func (t *table) coalesce() {
 				last.Hi, last.Since = s.Hi, max(last.Since, s.Since)
 				if s.resumed.After(last.resumed) {
 					last.resumed = s.resumed
-				}
-				if s.barred.After(last.barred) {
-					last.barred = s.barred
 				}
 				continue
 			}
