@@ -1,7 +1,7 @@
 # Writes after a third of a large network is lost
 
 **Problem.** With a third lost at once, 14.5% of ranges have lost five of their nine voters. A post needs some 17 ranges, so 7% of posts are saved until the lost return, are retired, or a day passes.
-The aim was 95% from 15 minutes on. It is missed, and nothing was built for it. Figures are computed, except in the last section.
+The aim was 95% from 15 minutes on. Nothing was built for it at first. [Fences](fences.md) came later, after [electors](electors.md) and [rosters](rosters.md) had been tried on paper. Figures are computed, except in the last section.
 
 **Why it is hard.** The four voters that are left cannot tell five deaths from a cut. They may save only if the five are sure to flag their answers by then, so both must depend on one outside majority.
 

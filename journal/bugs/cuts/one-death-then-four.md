@@ -1,6 +1,6 @@
 # One death, and four more 22 s later, still stop some ranges
 
-**Open.** The fix below (26fb03ac) ended the stops, in virtual time and among 440 processes. It was undone, since it [hid a saved post](horizon-hides-a-post.md).
+**Ended by [fences](../../decisions/fences.md),** which free such a range within about a minute. The quicker fix below (26fb03ac) ended the stops, in virtual time and among 440 processes. It was undone, since it [hid a saved post](horizon-hides-a-post.md).
 
 **Found by** an independent test of [the first fix](spaced-deaths-stop-a-range.md), on 440 processes.
 
@@ -31,4 +31,4 @@ The first was too late because no lease is renewed between the deaths of three r
 
 **Cost.** Up to 10 bytes in the report of a new voter. A liar whose vote a range needs can name a debt to real members after 15 s, where it took 25 s.
 
-**Expected to fail.** `TestKnownBugOneDeathAndThenThoseOfTheStandbysStopWrites` and `TestKnownBugOneDeathAndThenThoseOfFourReplicasStopWrites`.
+**Tests.** `TestWritesResumeAfterOneDeathAndThenThoseOfTheStandbys` and `TestWritesResumeAfterOneDeathAndThenThoseOfFourReplicas`.

@@ -1,0 +1,76 @@
+# Fences: going on after a mass loss
+
+**Problem.** From 435 members on, a range that lost five of its nine voters saved nothing for a day, unless operators retired them. A tenth of 2,000 peers dying did that in one run of three.
+[Letting any whole peer go on](../bugs/cuts/sparse-tables-two-sides.md) gave wrong answers, and [electors](electors.md) and [rosters](rosters.md) were too large to trust.
+
+All runs are in virtual time, one a seed, on a busy machine. None has over 630 members: a loss among 330 takes a quarter of an hour to simulate, since every census then asks its whole sample.
+
+## What held posts up
+
+    murmur-lab run blackout-for-good --mode virtual --seed 11 --peers 450 --load 0.4 --for 150s --set nat=0% --set data=2 --set event=none --set warmup=20s --set lead-in=5s --set blackout-at=15s
+
+With the refusal switched off, a calm loss of a third had saved a fifth of the posts, and 38 ranges with leases saved nothing. We suspected the leases. It was the standing: 27 members were split, and a split member of a large network acknowledges nothing.
+With that switched off too, 203 of 204 posts were saved within 30 s from the second minute on. Repair took 0.33 times the bytes lost.
+
+The 27 were split because the lab's `cold` networks have tables of 4√N, here 87. A third lost leaves such a table with 67 ± 5%, so some stretch of the ring is always under the share. Real tables have 512 or more.
+
+In the storm the standing failed at any size. `TestMeasureBlackout` shows that on the overlay alone, with tables of 512, or of 256 in a build that was scaled down.
+
+| Built, in turn | Awake survivors that are cut off, split and whole |
+|---|---|
+| Nothing: a share of 62% | 77, 278, 38 after 90 s |
+| A share of 58% | **397, 0, 0** after 60 s |
+| A few dissenters make nobody give up its baseline | 9, 144, 175 after 60 s |
+| Tables of 256, and nothing else | 6, 36, 133 after 45 s |
+| A census hears out its sample, and one unlucky sample ends no standing | 1, 0, 175 after 75 s, with the dead dropped |
+
+- **A cascade of borrowers.** A member gave up its baseline if those who answered were a whole share and those who seated it were not. Near the share, one dissenter does that. Each borrower was a lender less, and in 30 s none was left. The lower share only moved the loss at which this happens.
+- **Drops crawled.** A census stopped at the last vote that its level needed, so any dissent failed all 64 motions.
+- **Split members did not strike,** and a drop needs nearly all who are left. With the lab's liars and tables of 256, 59 of 189 were whole a minute after the loss, and falling. With their strikes 136 were, and stayed so.
+
+Letting a split member borrow from whole neighbours, as it may where tables hold the whole ring, changed nothing among the lab's small tables. It was not kept.
+
+## The rule
+
+[The design](../../docs/design/cuts.md#fences) has it. The electors' frozen list is the baseline, which changes only under a whole share. Their lasting statement is a strike, and their count is a drop.
+All that is new is that a member remembers *whom it has dropped while on its own baseline*. A standing that has crept has dropped nobody.
+
+| Option | Outcome |
+|---|---|
+| A fence closes the old set, which is then only owed | Rejected on paper. The lost may have formed a set that nobody here knows. Their voters would forget it as they returned, and pay the debt. Ending the doubt only by a roll call would flag every range whose five voters had merely napped. |
+| **The set stays re-formed, and only its leave to save is new** | Flags end by the rules that small networks have always had. |
+| Each replica needs its own fence | A replica that napped in that minute has none, and 6% of such ranges would lack three (computed). |
+| Three voters' word | Built first. With 5% liars, 0.8% of ranges have three. |
+| **Four, of which a holder's own from before a break may be one** | 0.06% have four liars, and 0.3% of re-formed ranges lack four witnesses (computed). |
+| Five | 2% would lack them, which holds up 5% of posts after a third is lost (computed). |
+| Keep answering unflagged in a split, and ask 62% | Tables of 448 and 640 then leave a rival 57%. And a storm leaves only about 60% answering. |
+| **58% for both sides, and tables within a sixteenth** | The overlap is 16 points, where it was 12. A cut that is chosen by places leaves 4. |
+| 56% | `fences.pml` fails, with 3% liars and such a cut. |
+| A date for the gap of a fenced set | Rejected. The five may be whole again by creeping, and save under their own flag. Nobody here can tell that from their deaths, so newer pages would lack posts in silence. |
+
+## Evidence
+
+`fences.pml` holds, and fails without each of ten rules. Our first stories could not fail. Newcomers crept too slowly to reach a rival, and a cut that gave each side its own edges was stopped by the rule on lopsided tables.
+Two scripted stories now can: one starts where creeping ends, and fails if no fence is needed. One has 9% liars on both sides of an even cut, and fails at a share of 53%.
+Random stories also found that our first cure for the cascade left one member in 60 stories cut off after a heal. Distant voters had dropped it, and only near ones were counted.
+
+These runs of the lab have 300 to 330 members, and none gave a wrong answer.
+
+| Loss | Tables | Saved within 30 s, from a minute after it | Flagged | Repair against lost |
+|---|---|--:|--:|--:|
+| A fifth, in the storm | 69 | 66 of 67 | 11% | 0.6 |
+| A third, in the storm | 256 | 31 of 87, and those only as the sleepers woke | 42% | 0.4 |
+
+## What it costs, and what is left
+
+- A loss of 42 to 50% flags every answer. Before, it flagged only the ranges that had lost three replicas.
+- A fenced range is flagged with no date for a day. After a third is lost that is one range in seven.
+- While the dead are being dropped, a member sends about 300 kbit/s of censuses, for a minute or more.
+- A third lost in the storm, with liars, is on the edge: 60 ± 2% answer in a table of 512. A stretch of the ring that is under 58% stays split until sleepers or the lost return, and holds up most posts.
+- A range that loses all seven holders stays stuck. Its successors cannot tell it from one beyond a cut along the ring.
+- Fences are only in memory. If under three holders of a range keep one at some moment, it is gone. We computed that for a tenth of such ranges within a day of the storm, and did not run it.
+
+## A gate's replicas took their own naps for the set's
+
+A flagged gate grants nothing in the period in which it resumed. Each replica dated that by its own last lapse, so after a loss any three naps or restarts shut the gate for the rest of a period. It now goes by the date of the doubt, unless it has had a break.
+`TestNapsDoNotShutAGateThatHasLostReplicas` fails without that.
