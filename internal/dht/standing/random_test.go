@@ -55,7 +55,10 @@ var (
 		{name: "crowds", seeds: 60, size: 5, spread: 10, faults: []fault{grow, shrink, shift, shift, wake, sleep, arrive, arrive, lag}, share: 2},
 		{name: "turnover", seeds: 60, size: 8, spread: 20, faults: []fault{grow, grow, grow, shrink, shift, wake, sleep, sleep, lag, lag}, share: 3},
 		{name: "clocks", seeds: 60, size: 5, spread: 16, faults: append([]fault{jump, jump, jump, jump}, plainFaults...), share: 3},
-		{name: "sparse", seeds: 6, failed: []uint64{13, 49, 69, 127, 460, 545, 1046, 1088, 1140, 1194, 1291, 10681, 302339, 302581, 302681, 302830, 303457}, size: 80, spread: 30, sparseFrom: 55, faults: append([]fault{arcCut, arcCut, jump}, plainFaults...), share: 3},
+		{name: "sparse", seeds: 6, size: 80, spread: 30, sparseFrom: 55, share: 3,
+			faults: append([]fault{arcCut, arcCut, jump}, plainFaults...),
+			failed: []uint64{13, 49, 69, 127, 460, 545, 1046, 1088, 1140, 1194, 1291, 10681,
+				302339, 302581, 302681, 302830, 303457}},
 		{name: "fences", seeds: 2, size: 180, spread: 60, sparseFrom: 120, leastTable: 120, liars: 5, share: 4,
 			faults: []fault{arcCut, arcCut, halve, halve, grow, grow, shrink, arrive, arrive, sleep, wake, reboot, rollBack}},
 	}
