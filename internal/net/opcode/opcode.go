@@ -59,15 +59,20 @@ const (
 	Ahead    uint8 = 70
 	Vote     uint8 = 80
 	Trends   uint8 = 96
+	Counts   uint8 = 190
+	Widths   uint8 = 191
+	Noticed  uint8 = 192
 
 	Refounded uint8 = 170
 
 	Unsettled uint8 = 222
+	Carry     uint8 = 224
 )
 
 // names does not compile if two methods share a code.
 var names = [256]string{
 	Unsettled: "unsettled",
+	Carry:     "carry",
 
 	Pair:     "pair",
 	Ping:     "ping",
@@ -116,6 +121,9 @@ var names = [256]string{
 	Lend:     "lend",
 	Ahead:    "ahead",
 	Vote:     "vote",
+	Counts:   "counts",
+	Widths:   "widths",
+	Noticed:  "noticed",
 	Trends:   "trends",
 
 	Refounded: "refounded",
