@@ -24,7 +24,7 @@ func TestAMemberWhosePacketsQueueMarksItsAnswersAndPutsOffSpareCopies(t *testing
 				if member.ask(ping, caller, order{}); i%10 == 0 { // only a peer that is polled counts as a member
 					must(fetch.Call(t.Context(), caller.Endpoint, member.peer, upload.Vital))
 				}
-				if time.Sleep(testRTT); member.Endpoint.ShortItself() {
+				if time.Sleep(testRTT); member.ShortItself() {
 					break
 				}
 			}
