@@ -54,6 +54,13 @@ All that is new is that a member remembers *whom it has dropped while on its own
 Two scripted stories now can: one starts where creeping ends, and fails if no fence is needed. One has 9% liars on both sides of an even cut, and fails at a share of 53%.
 Random stories also found that our first cure for the cascade left one member in 60 stories cut off after a heal. Distant voters had dropped it, and only near ones were counted.
 
+Of 257 new stories with sparse tables, none failed. Of 80 with tables of 120, 5% liars, old disks, crowds and cuts along the ring, **one gave a wrong answer**:
+
+    go test ./internal/dht/standing -run AnySequence/fences_2067 -first 2067
+
+It passes if only three liars' words count. We had put the odds of four at 0.06%, which was wrong there. Liars reach both sides, so in the arc beyond the cut they are the only old members that a newcomer sees, and so most of its voters.
+The story's replicas need no past, where real ones do. But a liar can claim one, and by the code that gave such newcomers a lease before fences too. It stays [a known issue](../../docs/known-issues/cuts.md#lost-posts-and-wrong-answers).
+
 These runs of the lab have 300 to 330 members, and none gave a wrong answer.
 
 | Loss | Tables | Saved within 30 s, from a minute after it | Flagged | Repair against lost |
