@@ -90,5 +90,6 @@ Flagged answers were alike: 16, 41 and 11% on both sides. The median to save was
 - A member whose round trips take a second or more stays at the least pace, where it used to adapt.
 - The first 15 s of a flood of searches are mostly flagged. Clients shed nothing for delay.
 - In a long overload the base still creeps up to 400 ms, and the queue with it.
+- Contacts still pass reads on while packets queue, which was half of all calls among the 62 that did not recover. `ahead` heeds only the shares of upload, and `PressedFor` there is the next thing to try.
 - A round that meets sets in disagreement repeats its offers every 400 ms outside the retry budget. That was the commonest call while ranges were stuck.
 - The tests for a short share of the upload stay. Only the one for a peer's own calls now heeds the queue too.
