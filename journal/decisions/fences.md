@@ -54,19 +54,22 @@ All that is new is that a member remembers *whom it has dropped while on its own
 Two scripted stories now can: one starts where creeping ends, and fails if no fence is needed. One has 9% liars on both sides of an even cut, and fails at a share of 53%.
 Random stories also found that our first cure for the cascade left one member in 60 stories cut off after a heal. Distant voters had dropped it, and only near ones were counted.
 
-Of 257 new stories with sparse tables, none failed. Of 80 with tables of 120, 5% liars, old disks, crowds and cuts along the ring, **one gave a wrong answer**:
-
-    go test ./internal/dht/standing -run AnySequence/fences_2067 -first 2067
+Of 257 new stories with sparse tables, none failed. Of 80 with tables of 120, 5% liars, old disks, crowds and cuts along the ring, **one gave a wrong answer**, seed 2067.
 
 It passes if only three liars' words count. We had put the odds of four at 0.06%, which was wrong there. Liars reach both sides, so in the arc beyond the cut they are the only old members that a newcomer sees, and so most of its voters.
-The story's replicas need no past, where real ones do. But a liar can claim one, and by the code that gave such newcomers a lease before fences too. It stays [a known issue](../../docs/known-issues/cuts.md#lost-posts-and-wrong-answers).
+Its savers were newcomers with no past, which the stories let save and the product does not. With that rule in the stories it passes, and so did the 28 that we had time to repeat.
+A liar can claim a past for them, but they then need no fence: `TestKnownBugOneLiarGivesNewcomersAFalsePast` shows the same at 738536b7, before fences.
+What fences add to [the known issues](../../docs/known-issues/cuts.md#lost-posts-and-wrong-answers) takes such a cut, creeping, an honest replica with the range's past on the crept side, and four liars.
 
 These runs of the lab have 300 to 330 members, and none gave a wrong answer.
 
 | Loss | Tables | Saved within 30 s, from a minute after it | Flagged | Repair against lost |
 |---|---|--:|--:|--:|
 | A fifth, in the storm | 69 | 66 of 67 | 11% | 0.6 |
+| A third, in the calm | 256 | 57 of 58 | 20% | 0.3 |
 | A third, in the storm | 256 | 31 of 87, and those only as the sleepers woke | 42% | 0.4 |
+
+The run of a third in the storm ended with three writes pending. One run of `machines` on 300 members left none. The aim of at most 10% flagged is missed.
 
 ## What it costs, and what is left
 

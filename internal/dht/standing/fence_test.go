@@ -15,6 +15,8 @@ type fencing struct {
 	fenced map[*peer]bool
 	// passes are those without whom it saves writes.
 	passes map[*peer]bool
+	// knew are those that it or a fellow has had in a set. Its disk keeps them.
+	knew map[*peer]bool
 	// asOf is its count of breaks then.
 	asOf int
 }
@@ -27,7 +29,10 @@ func (w *world) keepFences() {
 	said := map[*peer][]*peer{}
 	for _, p := range w.peers {
 		if p.fenced == nil || p.asOf != p.breaks || p.startedAt == w.clock(p) {
-			p.fencing = fencing{map[*peer]bool{}, map[*peer]bool{}, p.breaks}
+			p.fenced, p.passes, p.asOf = map[*peer]bool{}, map[*peer]bool{}, p.breaks
+		}
+		if p.knew == nil {
+			p.knew = map[*peer]bool{}
 		}
 		for _, m := range p.Fenced(w.clock(p).Elapsed) {
 			said[p] = append(said[p], w.byID[m.ID])
@@ -50,11 +55,13 @@ func (w *world) keepFences() {
 // takeFences is for the first replica of a range. One fenced voter of five lets it pass over the other four.
 func (w *world) takeFences(at int, said map[*peer][]*peer) {
 	p, words, liars := w.ring[at], map[*peer]int{}, 0
+	var fellows []*peer
 	for i, voters := 0, 0; voters < ring.Voters && i < len(w.ring); i++ {
 		if v := w.ring[(at+i)%len(w.ring)]; p.table[v] {
 			if voters++; v.lies {
 				liars++
 			} else if w.reaches(p, v) {
+				fellows = append(fellows, v)
 				for _, q := range said[v] {
 					words[q]++
 				}
@@ -71,10 +78,14 @@ func (w *world) takeFences(at int, said map[*peer][]*peer) {
 		if !p.fenced[q] {
 			delete(p.fenced, q)
 		}
+		// A replica with no past saves nothing. It takes one over from any honest fellow.
+		if p.table[q] || slices.ContainsFunc(fellows, func(v *peer) bool { return v.knew[q] }) {
+			p.knew[q] = true
+		}
 	}
 	passes := map[*peer]bool{}
 	for i, q := range passed {
-		fellow := func(x *peer) bool { return p.fenced[x] && w.reaches(q, x) && q.table[x] }
+		fellow := func(x *peer) bool { return p.knew[x] && p.fenced[x] && w.reaches(q, x) && q.table[x] }
 		if slices.ContainsFunc(passed[max(i-ring.Voters/2, 0):i+1], fellow) &&
 			(p.passes[q] || p.Ousted(ring.Arc{From: q.self.Pos - 1, To: p.self.Pos})) {
 			passes[q] = true
