@@ -127,7 +127,9 @@ func (r *Relay) adviseReader(advice *wire.Advice, from peerid.Peer, home ring.Po
 	all, known := r.heat.note(subject{home, anyQuery}, from.ID, relayedAbove/perSighting), r.outlines.peek(home)
 	crowd := all.rate * perSighting
 	young := known.AsOf.IsZero() || known.Since > posting.OrderAt(r.Verifier.Now().Add(-youngFor))
-	outlined := crowd >= hot.SwampedAbove || crowd >= relayedAbove && young
+	// An outline is about dates. A list of people is in the order of keys, so its holders would list every hand-over.
+	isDated := shard.Shard{Home: home}.Content() == shard.Posts
+	outlined := isDated && (crowd >= hot.SwampedAbove || crowd >= relayedAbove && young)
 	if outlined {
 		r.refreshOutline(home)
 	}

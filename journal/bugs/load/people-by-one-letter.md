@@ -27,4 +27,23 @@ Whether the large run failed for this reason is not known. It was starved, it pr
 Neither removes the flags. Six roots read the home about five times a second, with longer pages, so relays spare it little at this rate. The first attempt would also give every warm word in a strained network a tree.
 The second rests on the marks that a reader infers from a full page. It infers none while it lacks that page's records, so a former name could show with no flag.
 
+## Outlines took the upload of the votes
+
+When [lanes came to last](../../decisions/lanes-that-last.md), the test went from at most 3 flags in 130 to between 39 and 127.
+
+**Wrong guess.** We blamed the reads that spend more bytes under strain, and the last call. With both off, 121 were flagged. Runs of the merges before them showed where it began, and a trace of one holder's upload showed why.
+
+**Cause.** Contacts asked for an outline of the letter's home, as for any young and busy term. An outline lists the hand-overs of the last 90 s. But people are in the order of their keys, so each page listed 64 hand-overs, in 2.8 kB,
+and never reached far enough to count. So each keeper asked again after 600 ms, and now asked all seven holders at once. Those pages come out of the same share as votes, and count against the same topic.
+No root could get its first records, so no relay had a page.
+
+| Flagged of 130, seeds 1 to 7 | |
+|---|--:|
+| Before (seeds 1 to 3) | 118 to 122 |
+| A root that is refused asks for half as many records, down to 11 | 40 to 61 |
+| **Only lists of posts have outlines** | 3 in each |
+| Both | 3 in each |
+
+The smaller portions were not taken, since they add nothing once the waste is gone. They may yet help a home that is short for another reason: a holder refuses its largest answers first, and those are what a cold root needs.
+
 **Test.** `TestKnownBugSearchesForPeopleByOneLetterAreFlagged` is expected to fail.
