@@ -41,14 +41,14 @@ In seed 3 all had then enrolled 25 s after the waking, and the calm that followe
 ## Why a storm's censuses came every 3 s
 
 A log of rounds showed bursts of four, a tenth of a second apart. A member starts a census at once when it has admitted 3% of its table since the last, and the lab's `cold` tables hold 50 to 130, so that is two to four records.
-Half of those were only later records of members that it listed already. They no longer count.
+Half of those were only later records of members that it listed already. We stopped counting those (75bcbbdf), and undid that: after two of three members had moved, they stayed unreachable in 6 of 60 seeds, against 0 of 120 without it. Why was not traced.
 
     murmur-lab run storm --mode virtual --peers 300 --load 1 --for 25s --seed 1 --set data=2 --set warmup=20s --set lead-in=5s --set settle=5s --log
 
 | One run each | Whole members' rounds | Digests, bytes/s a peer | Polls | Upkeep of a member, kbit/s |
 |---|--:|--:|--:|--:|
-| Before | 2,707 | 590 | 813 | 39.3 |
-| After | 2,304 | 472 | 862 | 38.6 |
+| As it is | 2,707 | 590 | 813 | 39.3 |
+| Not counting them | 2,304 | 472 | 862 | 38.6 |
 
 That is within the noise of the whole, and far from the aim of 22. A table of 512 takes 17 admissions to wake, so most of the excess belongs to the lab's small tables.
 A census that hears about 21 is one that met a silent voter, which costs four more votes, or that was pressed for motions. With 6% silent, about a third of all openings meet one (computed).

@@ -195,7 +195,6 @@ func (o *Overlay) admit(e *entry) {
 		e.since, e.greeted = holder.since, holder.greeted
 	} else if o.table.loaded {
 		e.since = o.clock.Elapsed()
-		o.footing.admitted++ // a later record of a listed member changes no baseline
 	}
 	if e.pos == o.self.Pos && o.own.member {
 		o.log.Info("a peer with a lower key holds this subnet's place", "peer", e.Peer)
@@ -206,7 +205,7 @@ func (o *Overlay) admit(e *entry) {
 	if len(o.table.live) >= ring.Quorum {
 		o.restart.founding.Store(false)
 	}
-	if 32*o.footing.admitted > len(o.table.live) {
+	if o.footing.admitted++; 32*o.footing.admitted > len(o.table.live) {
 		o.wakeRounds.Raise() // until they are in the baseline, all depend on those who were there before
 	}
 	if o.isNear(e.pos) {
