@@ -77,7 +77,7 @@ func (s *scan) tryClaims(g *gather, driver *quorum.Driver[wire.Page], begun map[
 	}
 }
 
-// hasAnyRecord reports whether some shards or their children have one, and whether they have all said that they have none.
+// hasAnyRecord reports whether some shards or their children have one, and if not, whether they have all said so.
 func (s *scan) hasAnyRecord(ctx context.Context, in []shard.Shard) (found, sure bool) {
 	look := s.scanOfAll(in[0], shard.Top(), 1)
 	look.ration = s.ration

@@ -1,6 +1,6 @@
 # Silent lanes keep a search from saved posts
 
-Fixed by [folding](../../replaced/folding-lanes.md). **Found by** the project's own runs at [100,000 peers and more](../../measurements/scale.md). [An earlier step](hot-tag-collapses.md#silent-lanes) got a reader past about 300 lanes.
+Fixed by [folding](../../replaced/folding-lanes.md), and then by [fewer lanes](../../decisions/lanes-that-last.md). **Found by** the project's own runs at [100,000 peers and more](../../measurements/scale.md). [An earlier step](hot-tag-collapses.md#silent-lanes) got a reader past about 300 lanes.
 
 **How it shows.** A word's newest posts lie below seven ranges of 64 empty lanes. Its first page is empty and flagged. The cursor goes on, so no post is lost and no answer is wrong.
 
