@@ -217,12 +217,15 @@ func (j *job) ask(record *posting.Record, period uint64, claim *posting.Record) 
 	}
 	p := j.newPetition(b)
 	how := overlay.RouteOptions{Class: transport.Publish, Hurried: !j.retrying && !j.isDuty(), Habitual: j.retrying}
-	round := quorum.Begin(j.ctx, j.Client, p.at, how, p.ask)
+	ctx, stop := j.ForRound(j.ctx)
+	defer stop()
+	round := quorum.Start(ctx, j.Client, j.route(ctx, p.at, how), p.ask)
 	defer round.Close()
 	if claim != nil && !j.retrying {
 		round.Follow(overlay.Route{Peers: j.known.Gate})
 	}
 	r, decided := p.follow(round, b, &j.atGate)
+	noteRoutes(j.Publisher, p.at, round, decided)
 	if claim != nil && r.admission != nil {
 		j.known.Gate = r.signedBy
 	}
@@ -279,9 +282,8 @@ func (j *job) newPetition(b *ballot) *petition {
 		p.request.Record = record.Raw
 	default:
 		p.request.Record = record.Unsigned()
-		if p.request.Unheard = j.unheard(record); p.request.Unheard != 0 && !j.Sent {
-			p.request.Made = uint64(j.Accepted)
-		}
+		p.request.Unheard = j.unheard(record)
+		p.request.Backdated = p.request.Unheard != 0 && j.heedsBegunPurges()
 	}
 	return p
 }

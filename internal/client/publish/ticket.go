@@ -24,6 +24,9 @@ type ticket struct {
 	referred atomic.Bool
 	// ahead maps the shards that were looked up beside the admission to their lookups, until a round takes them.
 	ahead sync.Map
+	// nonce is set if the post is carried for another peer, and receipts are for that. Publisher.mu guards them.
+	nonce    uint64
+	receipts map[shard.Shard]wire.Receipts
 	// attempt ends the lookups that no round has taken, once lapse is called.
 	attempt context.Context
 	lapse   context.CancelFunc
@@ -55,7 +58,8 @@ type lookup struct {
 func (j *job) lookAhead(deliveries []*delivery, post *posting.Record, t *ticket) {
 	// Everything waits for the admission, so its lookup goes first.
 	j.lookAheadAt(deliveries[0].term.Shard, post, t, giveWay)
-	if j.mustYield(len(deliveries)) || !j.Endpoint.AffordsPosting(len(deliveries)*lookupBytes) {
+	shards := len(deliveries)
+	if j.mustYield(shards) || !j.Endpoint.AffordsPosting(shards*lookupBytes) || j.shouldCarry(shards, post) {
 		return
 	}
 	for i, d := range deliveries[1:min(len(deliveries), 1+max(maxAhead-int(j.lookingAhead.Load()), 0))] {
@@ -78,7 +82,7 @@ func (j *job) lookAheadAt(to shard.Shard, post *posting.Record, t *ticket, after
 		}
 		hints := takesHints(to, post)
 		var advised advice
-		for route := range j.Overlay.Route(ctx, to.Position(), wayTo(to, post, hints)) {
+		for route := range j.route(ctx, to.Position(), wayTo(to, post, hints)) {
 			if routes <- route; !hints {
 				continue
 			}
@@ -102,13 +106,13 @@ func (w *writing) routes(ctx context.Context, hints bool) <-chan overlay.Route {
 	}
 	how := wayTo(w.write.Shard, w.subject, hints)
 	how.Habitual = w.retried
-	return w.Overlay.Route(ctx, w.write.Shard.Position(), how)
+	return w.route(ctx, w.write.Shard.Position(), how)
 }
 
 // wayTo says how to look a shard up. With hints, its contacts may send a post or its tombstone on to a lane.
 // A post's terms wait for its author's shard, so that lookup is not sparing.
 func wayTo(to shard.Shard, record *posting.Record, hints bool) overlay.RouteOptions {
-	how := overlay.RouteOptions{Class: transport.Publish, Sparing: record.Kind != posting.Post || to != shard.Author(record.Author, shard.Posts)}
+	how := overlay.RouteOptions{Class: transport.Publish, Sparing: record.Kind != posting.Post || !isAuthors(to, record)}
 	if hints {
 		how.Note = wire.EncodeNote(wire.Errand{Write: record.ID.Order()})
 	}
