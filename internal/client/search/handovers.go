@@ -16,7 +16,7 @@ import (
 // Nobody relies on a hand-over before every replica with a lease has it. So a reader follows one that a quorum shows,
 // and leaves one that five pages lack. Any other is a claim: one honest holder beside four liars looks like one
 // inventor beside four honest holders. But children with no record can be left, whoever is right, so the reader
-// looks there. It tries a page's oldest and newest claims for all of them, since an inventor can make hundreds.
+// looks there. It tries a few of a page's claims for all of them, since an inventor can make hundreds.
 
 // handoversOf returns the hand-overs to follow, and the claims that have yet to be tried.
 func (g *gather) handoversOf(pages []rankedPage, floor posting.ID, enough standard) (follow, untried []shard.Handover) {
@@ -43,7 +43,7 @@ func (g *gather) handoversOf(pages []rankedPage, floor posting.ID, enough standa
 		if len(claims) == 0 {
 			continue
 		}
-		tried := slices.Compact([]shard.Handover{slices.MinFunc(claims, byEnd), slices.MaxFunc(claims, byEnd)})
+		tried := worthTrying(claims)
 		if !slices.ContainsFunc(tried, func(h shard.Handover) bool { return g.hasRecords[h] }) {
 			untried = append(untried, slices.DeleteFunc(tried, g.isTried)...)
 			continue
@@ -53,6 +53,15 @@ func (g *gather) handoversOf(pages []rankedPage, floor posting.ID, enough standa
 		}
 	}
 	return slices.AppendSeq(follow, maps.Keys(believed)), untried
+}
+
+// worthTrying returns the widest of the two oldest ranges, and of the newest. Of two true ones in a row, one has
+// records: only the last can still be undrained, and an epoch is left empty only after one that was busy.
+func worthTrying(claims []shard.Handover) []shard.Handover {
+	widestFirst := func(a, b shard.Handover) int { return cmp.Or(byEnd(a, b), b.Lanes()-a.Lanes()) }
+	isSame := func(a, b shard.Handover) bool { return a.Range == b.Range }
+	ranges := slices.CompactFunc(slices.SortedFunc(slices.Values(claims), widestFirst), isSame)
+	return slices.Delete(ranges, min(2, len(ranges)-1), len(ranges)-1)
 }
 
 func byEnd(a, b shard.Handover) int { return cmp.Compare(a.Range.Last(), b.Range.Last()) }

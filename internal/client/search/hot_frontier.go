@@ -98,7 +98,9 @@ func (f *frontier) follow(parent shard.Shard, from posting.ID, handovers []shard
 					f.open(from, parent.Child(h, id.Order()))
 				}
 			}
-		case h.Width == 0 || h.Width == shard.WidthAt(handovers, h.Range.Start): // the widest has all the lanes
+		case h.Width == 0:
+			f.open(from, children...)
+		case h.Width == shard.WidthAt(handovers, h.Range.Start): // the widest has all the lanes
 			f.openLanes(children, lower(from, posting.LastAt(posting.OrderAt(now.Add(posting.ClockSlack)))), now)
 		}
 	}

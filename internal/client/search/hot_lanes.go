@@ -98,6 +98,9 @@ func (p *progress) joinsWave(ctx context.Context, src *source) bool {
 	if graceOf(ctx) > 0 && p.running >= someLanes {
 		return false
 	}
+	if src.shard.LaneBits > 0 { // those of earlier releases took turns, so the newest few mostly hold the page
+		return p.running < fewLanes || p.lanesRead >= fewLanes
+	}
 	isFellow := func(s *source) bool { return s.reading && s.shard.Range == src.shard.Range }
 	return src.expected || src.shard.IsLane() && slices.ContainsFunc(p.sources, isFellow)
 }

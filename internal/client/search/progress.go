@@ -233,17 +233,17 @@ func (p *progress) take(got reading) bool {
 		p.metBusy, p.mayAskAgain = got.by.refusals() > 0, p.mayAskAgain && !got.relayed
 	}
 	p.listed = p.listed || len(got.by.received)+len(got.marks) > 0
-	if !p.responded || got.from.first && got.usable() {
+	// A lane that the home has yet to show speaks for the term only with a page that proves itself.
+	speaks := !got.from.shard.InLane() || !p.awaitsHome() || len(p.notYetDue()) >= p.least()
+	if speaks && !p.responded || got.from.first && got.usable() {
 		p.responders = got.responders
 	}
 	if !got.usable() {
 		p.unweighed, p.cutShort = got.marks, got.cutShort
 		return false
 	}
-	p.tell(homeResponded)
-	p.responded, p.scanned, p.doubtful = true, p.scanned+got.scanned, p.doubtful || got.doubtful
-	if p.unstuck != nil && !p.doubtful {
-		p.unstuck()
+	if p.scanned, p.doubtful = p.scanned+got.scanned, p.doubtful || got.doubtful; speaks {
+		p.noteResponse()
 	}
 	p.gap = joinGaps(p.gap, got.gap)
 	p.marks.add(got.from.shard, got.marks)
@@ -255,6 +255,13 @@ func (p *progress) take(got reading) bool {
 	p.pool.noteWidths(got.handovers)
 	p.advance(got, p.Verifier.Now())
 	return true
+}
+
+func (p *progress) noteResponse() {
+	p.responded = true
+	if p.tell(homeResponded); p.unstuck != nil && !p.doubtful {
+		p.unstuck()
+	}
 }
 
 // readsAtOnce is how many shards it will probably take to fill the page, at the rate of matches so far.

@@ -13,7 +13,7 @@
 - A hand-over that under three pages show and under five lack is settled by its child, since a true one has signed records. The reader tries the oldest and the newest that each page claims, while it waits for a fifth page.
   It does so page by page: a liar could otherwise put two inventions around an honest holder's true ones.
 
-At first it looked only into lane 1, which may be empty. It now reads all lanes, but over four only once the other holders are late.
+At first it looked only into lane 1, and only at the oldest and the newest claim, all of which may be empty. It now tries the second oldest too, and reads all lanes, but over four only once the other holders are late.
 The price is that an inventor who also stores a record in its child is followed while two holders are late, and can so flag the answer.
 
 The rule before that waited for a fifth page, and then followed what two pages showed if it led to four shards at most. The new one has no such limit.

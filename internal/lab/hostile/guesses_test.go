@@ -10,7 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -37,9 +36,8 @@ func TestTheSecondWordStandsInForASilentHome(t *testing.T) {
 	simulate(t, 12, func(w *world) { w.check(w.searchPastASilentHome(0)) })
 }
 
-// The page of a lane that was only guessed counts as the home's answer.
-func TestKnownBugAGuessedLaneAnswersForASilentHome(t *testing.T) {
-	simulate(t, 12, func(w *world) { knownbug.Always(w.T, func() error { return w.searchPastASilentHome(1) }) })
+func TestAGuessedLaneDoesNotAnswerForASilentHome(t *testing.T) {
+	simulate(t, 12, func(w *world) { w.check(w.searchPastASilentHome(1)) })
 }
 
 // hideOneOfThreeEpochs puts a post into one of three epochs of lanes, which four holders deny and two show.
@@ -64,6 +62,6 @@ func TestFourLiarsHideNoEpochsWhoseOldestHasAPost(t *testing.T) {
 }
 
 // A term that stops just after it has got the next epoch's width leaves that one empty.
-func TestKnownBugFourLiarsHideAnEpochBetweenTwoEmptyOnes(t *testing.T) {
-	simulate(t, 12, func(w *world) { knownbug.Always(w.T, func() error { return w.hideOneOfThreeEpochs(1) }) })
+func TestFourLiarsHideNoEpochBetweenTwoEmptyOnes(t *testing.T) {
+	simulate(t, 12, func(w *world) { w.check(w.hideOneOfThreeEpochs(1)) })
 }
