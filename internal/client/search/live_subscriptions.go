@@ -148,7 +148,7 @@ func (v *subscriptions) post(ctx context.Context, ago time.Duration) {
 			continue
 		}
 		tail := v.NewTail(s.what.home, s.what.filter, s.relayed, s.seats, v.upTo)
-		tail.watcher, tail.request.LateOnly = v, s.relayed || s.what.home.InLane()
+		tail.watcher, tail.request.LateOnly = v, s.relayed
 		its, stop := context.WithCancel(ctx)
 		s.stop, s.upTo = stop, v.upTo
 		v.started++

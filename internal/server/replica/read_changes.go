@@ -106,7 +106,7 @@ func isWidth(id posting.ID) bool {
 }
 
 // listHanded adds the lanes whose logs are to be read too, and the end of the latest hand-over below those.
-// New posts in lanes draw no tips from the home, and their logs list only the late ones.
+// New posts in lanes draw no tips from the home.
 func listHanded(tx store.Reader, s shard.Shard, reply *wire.Watching, now time.Time) {
 	descendShard(tx, s, shard.Top().Next(), posting.LastAt(math.MaxUint64), func(id posting.ID, _ shard.Value) bool {
 		h, _ := shard.HandoverOf(id)
