@@ -40,6 +40,11 @@ With a lane for each 60 posts a second and no other rule, two busy terms collaps
 
 So shortage may double a width, and no more. **By itself the layout makes no search quicker:** 71% took one round in every row, and each p99 is a handful of searches. It is what lets a reader guess at lanes.
 
+One more run had [the map](map-of-heavy-terms.md), and every other change to searches since the first row, so it shows no one change's gain. All searches took 148 / 623 ms and 107 kB, and 13 posts were not saved.
+Several words took 190 / 629 ms against 272 / 941, and the tag and a word 357 / 744 against 310 / 683. **Only 75% of searches took one round,** and 17% of those for several words. The cause was not traced.
+The benchmark's lanes are seconds old, so its pairs need the home's older posts too. And a contact starts no read at a crowded home.
+Posts still fare worse than with the old lanes: their p99 was 4.1 s against 1.8. No run had a term with over eight lanes at its true load.
+
 ## What failed
 
 - **A crowd at a silent term.** With 32 lanes and 100 readers within 0.1 s, two thirds were flagged. They had all passed the home before any relay was known, and swamped the lanes that the holders needed for their votes.

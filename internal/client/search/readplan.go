@@ -101,7 +101,7 @@ func (s *scan) planSenders(p *readPlan, link quorum.Link, src *source, padded bo
 		p.senders.Count = 1
 	case link.Strained: // most holders still have upload to spare, and each knows whether it has
 		p.sparing = true
-	case s.crowded || src.among > someLanes: // a long page, or one of many lanes, is too dear to be sent twice
+	case s.isDear(src):
 		p.sparing = padded && src.among <= someLanes && s.want <= hot.UsualDepth
 		p.senders.Count = 1 + uint8(btoi(p.sparing))
 	case !padded: // of many shards read at once, one would be sure to need a second request
@@ -114,6 +114,11 @@ func (s *scan) planSenders(p *readPlan, link quorum.Link, src *source, padded bo
 	if !padded {
 		p.replyBytes = 0
 	}
+}
+
+// isDear reports whether a page costs too much to be sent twice: a crowd's, a long one of a lane, or one of many lanes.
+func (s *scan) isDear(src *source) bool {
+	return s.crowded || src.among > someLanes || src.shard.InLane() && s.want > hot.UsualDepth
 }
 
 func (s *scan) planRelays(p *readPlan) {
