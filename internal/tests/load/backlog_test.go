@@ -64,7 +64,7 @@ func TestABacklogThatOutlastsItsAdmissionsWastesNoWrites(t *testing.T) {
 				return answer, err
 			}
 		})
-		took := w.SaveAll(w.AddWriter(100_000), 100, "one two three four five six seven eight")
+		took := w.SaveAll(w.AddWriter(100_000), 200, "one two three four five six seven eight")
 		if took < 2*time.Minute || took > 9*time.Minute || refused.Load() > 0 {
 			t.Errorf("the backlog took %v of virtual time, and %d writes came with a lapsed admission", took, refused.Load())
 		}

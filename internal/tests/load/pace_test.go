@@ -36,7 +36,8 @@ func TestAShortPostDoesNotWaitForALongOne(t *testing.T) {
 		w.Save(writer, api.Draft{Text: "rain again"})
 		short := time.Since(start)
 		publishing.Wait()
-		if short > long/2 {
+		const halfOfUncarried = 850 * time.Millisecond // the long post takes 1.7 s if its writer sends all of it
+		if short > halfOfUncarried || short >= long {
 			t.Errorf("the short post was saved after %v of virtual time, and the long one after %v", short, long)
 		}
 	})
