@@ -11,10 +11,14 @@ Each entry tells how one decision was made: the problem, the options with their 
 - [reads-ahead](decisions/reads-ahead.md): how a search came to cross the reader's link only twice.
 - [read-path](decisions/read-path.md): a read as a pure function, and what each hedge gains. *Partly replaced* by [reads-ahead](decisions/reads-ahead.md): forwarding.
 - [hedging](decisions/hedging.md): the rarest term or all; fixed or learned delays. *Partly replaced* by [reads-ahead](decisions/reads-ahead.md): forwarding.
+- [rare-words](decisions/rare-words.md): what the slowest reads of one shard wait for.
+- [map-of-heavy-terms](decisions/map-of-heavy-terms.md): how a reader knows its rarest term, and its lanes.
 - [sieves](decisions/sieves.md): filtering a large shard.
 - [terms](decisions/terms.md): what a word is in every script.
 - [spellings-without-new-terms](decisions/spellings-without-new-terms.md): other spellings, links and mentions, with nothing to migrate.
 - [people](decisions/people.md): finding people by any of their names.
+- [unmarked-people](decisions/unmarked-people.md): pages of people that mark nothing.
+- [slow-links-search](decisions/slow-links-search.md): searches among phones.
 - [live-searches-by-arrival](decisions/live-searches-by-arrival.md): streams that follow logs of changes, and not dates.
 - [resting-live-searches](decisions/resting-live-searches.md): live searches that cost nothing without news.
 
@@ -27,9 +31,11 @@ Measurements of earlier code: [tail](measurements/tail.md), [cheaper-searches](m
 - [notices](decisions/notices.md): telling a term's contacts that it is hot.
 - [signed-pages](decisions/signed-pages.md): pages that no relay need be believed for.
 - [shard-size](decisions/shard-size.md): how large a shard and how busy a lane should be.
-- [folding-lanes](replaced/folding-lanes.md): what becomes of lanes that fall silent.
+- [lanes-that-last](decisions/lanes-that-last.md): a width for each epoch, at places that anyone can compute.
+- [folding-lanes](replaced/folding-lanes.md): what becomes of lanes that fall silent. *Replaced* by [lanes-that-last](decisions/lanes-that-last.md).
 - [scheduler](decisions/scheduler.md): one owner for the upload, and why queues lost.
 - [congestion](decisions/congestion.md): one measure of shortage, and a pace for writers.
+- [shedding-together](decisions/shedding-together.md): recovering from a deep queue.
 - [overload](decisions/overload.md): the first ways of living within the budget. *Partly replaced* by [scheduler](decisions/scheduler.md): the buckets and their levels.
 
 Also: [relays-in-one-round-trip](decisions/relays-in-one-round-trip.md).
@@ -39,6 +45,7 @@ Also: [relays-in-one-round-trip](decisions/relays-in-one-round-trip.md).
 - [admission](decisions/admission.md): counting a rate that no shard can see.
 - [publishing](decisions/publishing.md): a publish in three round trips. *Partly replaced* by [admission](decisions/admission.md): the offer that went ahead.
 - [publishing-as-steps](decisions/publishing-as-steps.md): a write as a pure sequence of steps.
+- [carriers](decisions/carriers.md): a member writes for a peer that is short of upload. Two round trips for all were [built and removed](replaced/intents.md).
 - [ids-never-change](decisions/ids-never-change.md): why a post with a wrong date is held, and not signed anew.
 - [finished-tombstones](decisions/finished-tombstones.md): evidence that a delete is saved.
 - [profiles-by-fields](decisions/profiles-by-fields.md): profiles that merge without clocks.
@@ -59,6 +66,8 @@ Measurements of earlier code: [post-cost](measurements/post-cost.md).
 - [worst-baseline](decisions/worst-baseline.md): judging a census by the worst case. *Partly replaced* by [majorities](decisions/majorities.md): the shares of 72% and 40%.
 - [standing](decisions/standing.md): the first census. *Partly replaced* by [cuts](decisions/cuts.md): all but the sampling.
 - [dated-gaps](decisions/dated-gaps.md): a lasting mark, with a date, for a range that may lack posts.
+- [fences](decisions/fences.md): going on after a mass loss. [Electors](decisions/electors.md) and [rosters](decisions/rosters.md) were weighed for that.
+- [copying-from-returners](decisions/copying-from-returners.md): how a side that went on alone is merged.
 - [old-disks](decisions/old-disks.md): telling three old disks from three restarts.
 - [repair](decisions/repair.md): what repair sends, and in what order.
 - [standbys](decisions/standbys.md): warm copies, or copies on demand.
@@ -83,10 +92,12 @@ Also: [no-read-backs](decisions/no-read-backs.md), [false-accusers](decisions/fa
 - [routing](decisions/routing.md): routing in one hop.
 - [naps-from-sums](decisions/naps-from-sums.md): keeping large tables current cheaply.
 - [transport](decisions/transport.md): datagrams with no handshake, and not QUIC.
+- [kept-secrets](decisions/kept-secrets.md): fewer key agreements.
 - [pacing-by-the-link](decisions/pacing-by-the-link.md): sending no faster than a home link carries.
 - [measuring-the-uplink](decisions/measuring-the-uplink.md): how a storing peer finds that its link is too thin, and leaves.
 - [reachability](decisions/reachability.md): testing whether strangers get through.
 - [storage](decisions/storage.md): which store, and the log in front of it.
+- [migration-barrier](decisions/migration-barrier.md): flagging words until old posts have their newer terms.
 - [summaries](decisions/summaries.md): how replicas compare sets.
 
 Also: [links-that-change](decisions/links-that-change.md), [addresses-that-change](decisions/addresses-that-change.md), [homes-and-idle-phones](decisions/homes-and-idle-phones.md), [closed-networks](decisions/closed-networks.md), [wire-fields](decisions/wire-fields.md).
@@ -112,6 +123,7 @@ Also: [exports](decisions/exports.md).
 - [lab-steps](decisions/lab-steps.md): a slowed clock that follows the load.
 - [lab-clock](decisions/lab-clock.md): slowing Go's clock. *Partly replaced* by [lab-steps](decisions/lab-steps.md): the fixed factor and the timetable.
 - [lab-cold](decisions/lab-cold.md): what a small run hides.
+- [lab-devices-and-keys](decisions/lab-devices-and-keys.md): authors who keep their devices, and flooders who work for keys.
 - [independent-matcher](decisions/independent-matcher.md): checking answers without the peer's code.
 
 Also: [what-the-cures-cost](measurements/what-the-cures-cost.md), [leads](measurements/leads.md), [tests-put-back](measurements/tests-put-back.md), [lab-links](decisions/lab-links.md), [lab-scale](decisions/lab-scale.md), [lab-full-size](decisions/lab-full-size.md), [lab-replay](decisions/lab-replay.md), [tests-that-replay](decisions/tests-that-replay.md), [known-bugs-that-can-fail](decisions/known-bugs-that-can-fail.md), [cut-schedules](decisions/cut-schedules.md).
