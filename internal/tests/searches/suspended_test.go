@@ -12,7 +12,6 @@ import (
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/wire"
@@ -74,9 +73,11 @@ func TestASuspendedStreamCatchesUpWithAHome(t *testing.T) {
 	})
 }
 
-// A new watch of a lane leaves out prompt posts, and the first page is no longer read once their epoch has ended.
-func TestKnownBugAStreamThatIsSuspendedAcrossAnEpochMissesPostsInLanes(t *testing.T) {
+// The first page is no longer read once the lanes' epoch has ended, so their logs must list prompt posts too.
+func TestASuspendedStreamCatchesUpWithLanes(t *testing.T) {
 	InWorld(t, 0, 1000, func(t *testing.T, w *World) {
-		knownbug.Always(t, func() error { return suspendAcrossAnEpoch(w, 90) })
+		if err := suspendAcrossAnEpoch(w, 90); err != nil {
+			t.Error(err)
+		}
 	})
 }
