@@ -17,6 +17,9 @@ Members are left out. Their round trips are that long when the whole network is 
 | at once, if most others say that theirs are short | Not built. Three replicas behind one bad link would leave together. |
 | **likewise, but as a member on a [thin link](measuring-the-uplink.md) does** | Taken. It waits until no fellow has gone for a minute and all eight stay, which among naps can outlast the slow spell. |
 
+A member that is short of upload stays, since its queues may be those of a crowd that needs it. That was first judged by whether it marks its answers.
+But [long round trips mark them too](shedding-together.md), so the slow link itself kept the member from leaving, in at least 18 seeds of 20. Only the upload counts now, and it leaves in all 20.
+
 **Live searches back off.** A feed reads all of its shards at each turn while one is flagged, so its pauses now double up to 12 s. Under strain, a stream that reads from holders does so every 3 s.
 The prototype always waited 3 s, which delays news in a calm network for nothing.
 

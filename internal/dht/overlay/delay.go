@@ -41,7 +41,7 @@ func (o *Overlay) noteLink(from peerid.ID, s Status) {
 // isSlowAlone leaves out a peer that is short of upload: its queues may be those of a crowd that needs it.
 // It needs o.mu.
 func (o *Overlay) isSlowAlone() bool {
-	if o.ep.TypicalRTT() < tooSlow || o.ep.ShortItself() {
+	if o.ep.TypicalRTT() < tooSlow || o.ep.ShortOfUpload() {
 		return false
 	}
 	quick := 0

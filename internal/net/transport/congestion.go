@@ -53,6 +53,13 @@ func (e *Endpoint) marksAnswers(now time.Duration) bool {
 	return e.outflow.Strained(now) || e.congestion.Excess() > 0 || e.diskBacklog != nil && e.diskBacklog()
 }
 
+// ShortOfUpload reports whether answering takes most of this peer's budget. Unlike ShortItself, it ignores round trips.
+func (e *Endpoint) ShortOfUpload() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.outflow.Strained(e.now())
+}
+
 // ShortItself reports whether this peer marks its answers.
 func (e *Endpoint) ShortItself() bool {
 	e.mu.Lock()
