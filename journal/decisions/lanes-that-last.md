@@ -43,7 +43,16 @@ So shortage may double a width, and no more. **By itself the layout makes no sea
 One more run had [the map](map-of-heavy-terms.md), and every other change to searches since the first row, so it shows no one change's gain. All searches took 148 / 623 ms and 107 kB, and 13 posts were not saved.
 Several words took 190 / 629 ms against 272 / 941, and the tag and a word 357 / 744 against 310 / 683. **Only 75% of searches took one round,** and 17% of those for several words. The cause was not traced.
 The benchmark's lanes are seconds old, so its pairs need the home's older posts too. And a contact starts no read at a crowded home.
-Posts still fare worse than with the old lanes: their p99 was 4.1 s against 1.8. No run had a term with over eight lanes at its true load.
+Posts still fare worse than with the old lanes: their p99 was 4.1 s against 1.8. No run had the commonest words or the hot tag at their true load.
+
+Pairs were also run on 600 peers with full tables, where three words take 230, 150 and 56 posts a second. Each row is one run with seed 1, and the second again has all other changes.
+
+| | With the 30th word, ms | Not whole | With the 100th, ms | Saved, p95, ms | All searches' bytes, kB each |
+|---|--:|--:|--:|--:|--:|
+| Every 67 s, in turns | 256 / 419 | 0% | 272 / 455 | 1,045 | 73 |
+| Lasting, with the map | 199 / **612** | **2.1%** | 190 / **681** | 1,240 | **140** |
+
+So the median gains a round trip, **but the tail and the bytes are worse.** The old layout's seed 2 had p99s of 439 and 641. Our guess is that lanes now get seven holders' pages by letter, two of them in full, and so run short of upload. That was not tested.
 
 ## What failed
 
