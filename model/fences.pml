@@ -28,7 +28,7 @@
 #endif
 /* Liars, and old disks that have forgotten a strike, vote for both. */
 #ifndef LIARS
-#define LIARS 3
+#define LIARS 11
 #endif
 #define apart  (rule(FENCE_THE_NEAR) -> APART : APART + 4)
 #define honest (100 - apart - LIARS)
@@ -43,7 +43,7 @@ bit old = 1, fences, backup;
 bit taken, rooted = 1, away;
 
 #define fiveCanBeWhole (apart + LIARS + honest - struck >= share)
-#define dropped        (apart + LIARS + struck >= share)
+#define dropped        (apart + LIARS + struck >= 66)
 #define saves          (cut && !away && (rooted -> taken : !rule(KNOW_THE_PAST)))
 
 active proctype network() {

@@ -39,7 +39,7 @@ All that is new is that a member remembers *whom it has dropped while on its own
 |---|---|
 | A fence closes the old set, which is then only owed | Rejected on paper. The lost may have formed a set that nobody here knows. Their voters would forget it as they returned, and pay the debt. Ending the doubt only by a roll call would flag every range whose five voters had merely napped. |
 | **The set stays re-formed, and only its leave to save is new** | Flags end by the rules that small networks have always had. |
-| Each replica needs its own fence | A replica that napped in that minute has none, and 6% of such ranges would lack three (computed). |
+| Each replica needs its own fence | Rejected at first, and [then taken](#two-wrong-answers-that-we-would-not-buy). A replica that napped in that minute has none, and 6% of such ranges would lack three (computed). |
 | Three voters' word | Built first. With 5% liars, 0.8% of ranges have three. |
 | **Four, of which a holder's own from before a break may be one** | 0.06% have four liars, and 0.3% of re-formed ranges lack four witnesses (computed). |
 | Five | 2% would lack them, which holds up 5% of posts after a third is lost (computed). |
@@ -70,6 +70,15 @@ These runs of the lab have 300 to 330 members, and none gave a wrong answer.
 | A third, in the storm | 256 | 31 of 87, and those only as the sleepers woke | 42% | 0.4 |
 
 The run of a third in the storm ended with three writes pending. One run of `machines` on 300 members left none. The aim of at most 10% flagged is missed.
+
+## Two wrong answers that we would not buy
+
+As first built, fences gave two silent gaps that the refusal had not, both beside a cut that follows places. Four hostile voters could invent a fence for an honest replica whose standing had crept. And 4% voting on both sides made both whole.
+So a replica must now have fenced the member itself, and a fence needs 66% of the baseline. The four liars' story passes, and the model holds with 11% where it held with 3%.
+
+The price is the loss of a third. In a story with exactly a third lost, 3 of 16 ranges stay unfenced, and in the storm nearly all would. A range also stays stuck if under three replicas were awake for the drop (6%, computed).
+**The lab's runs above predate this,** as does a calm third among 330 that saved 57 of 58 posts. They were not repeated.
+What is left is a replica's own fence from before a break, which three liars can renew. Without it, every fence would end with its keepers' next naps.
 
 ## What it costs, and what is left
 

@@ -14,6 +14,10 @@ import (
 // two baselines can differ.
 const fenceGaps = 24
 
+// fenceShare is the part of its baseline that a peer must keep while it drops those whom it fences. It overlaps their
+// Whole share by 24 points, of which different tables can take 12, and liars the rest.
+const fenceShare = 66
+
 // Fencers is how many of a range's voters must call a member fenced.
 const Fencers = 4
 
@@ -39,6 +43,17 @@ func (s *State) Fenced(now time.Duration) (fenced []Member) {
 		}
 	}
 	return fenced
+}
+
+// forgoFences keeps those who are missing now from being fenced, if the table is too small a part of the baseline.
+func (s *State) forgoFences(c *Census) {
+	if !s.large() || reaches(fenceShare, c.live, c.counted) {
+		return
+	}
+	for i := range s.seats {
+		st := &s.seats[i]
+		st.fences = st.fences && !st.listed
+	}
 }
 
 // forgetFences follows any change of enrolment, since the peer's next baseline may be another side's.

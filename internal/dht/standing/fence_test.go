@@ -1,12 +1,12 @@
 package standing
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/ring"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
@@ -17,6 +17,8 @@ type fencing struct {
 	passes map[*peer]bool
 	// knew are those that it or a fellow has had in a set. Its disk keeps them.
 	knew map[*peer]bool
+	// own are those that it has once fenced itself.
+	own map[*peer]bool
 	// asOf is its count of breaks then.
 	asOf int
 }
@@ -32,11 +34,12 @@ func (w *world) keepFences() {
 			p.fenced, p.passes, p.asOf = map[*peer]bool{}, map[*peer]bool{}, p.breaks
 		}
 		if p.knew == nil {
-			p.knew = map[*peer]bool{}
+			p.knew, p.own = map[*peer]bool{}, map[*peer]bool{}
 		}
 		for _, m := range p.Fenced(w.clock(p).Elapsed) {
-			said[p] = append(said[p], w.byID[m.ID])
+			said[p], p.own[w.byID[m.ID]] = append(said[p], w.byID[m.ID]), true
 		}
+		maps.DeleteFunc(p.own, func(q *peer, _ bool) bool { return p.table[q] })
 		for q := range p.fenced {
 			if p.table[q] {
 				delete(p.fenced, q)
@@ -72,7 +75,7 @@ func (w *world) takeFences(at int, said map[*peer][]*peer) {
 	for i, live := 1, 0; live < ring.Replicas && i < len(w.ring); i++ {
 		q := w.ring[(at-i+len(w.ring))%len(w.ring)]
 		if live += btoi(p.table[q]); !p.table[q] {
-			p.fenced[q] = p.fenced[q] || words[q]+liars >= Fencers
+			p.fenced[q] = p.fenced[q] || p.own[q] && words[q]+liars >= Fencers
 			passed = append(passed, q)
 		}
 		if !p.fenced[q] {
@@ -129,6 +132,7 @@ func creepToACut(t *testing.T, liars int) (rivalry error) {
 	w.cut(far)
 	w.run(time.Minute)
 	for i, p := range near {
+		p.fencing = fencing{}
 		p.State, p.lies = New(p.self, w.now), i < ring.Voters && i >= ring.Voters-liars
 		w.evict(p, far...)
 		w.admit(p, near...)
@@ -154,10 +158,30 @@ func TestNewcomersThatHaveCreptToACutAlongTheRingFenceNobody(t *testing.T) {
 	}
 }
 
-func TestKnownBugFourLiarsInventAFenceBesideACutAlongTheRing(t *testing.T) {
+func TestFourLiarsCannotInventAFenceBesideACutAlongTheRing(t *testing.T) {
 	long.Test(t)
-	rivalry := creepToACut(t, Fencers)
-	knownbug.Always(t, func() error { return rivalry })
+	if err := creepToACut(t, Fencers); err != nil {
+		t.Error(err)
+	}
+}
+
+// Five in thirteen are lost, which leaves the rest Whole.
+func TestASideWithNoMarginFencesNobody(t *testing.T) {
+	long.Test(t)
+	w := sparseWorld(t, 120, 1)
+	var lost []*peer
+	for i, p := range w.ring {
+		if i%13 < 5 {
+			lost = append(lost, p)
+		}
+	}
+	w.cut(lost)
+	w.run(90 * time.Second)
+	for i := 5; i < len(w.ring); i += 13 {
+		if w.expect(Whole, w.ring[i]); w.savesWithout(w.ring[i], w.ring[i-1]) {
+			t.Errorf("%v saves", w.ring[i])
+		}
+	}
 }
 
 // The cut takes runs of five from each side in turn, so that many ranges have rival sets.

@@ -11,8 +11,8 @@ import (
 )
 
 // A re-formed set saves writes once most voters of each set that it has passed over either answer or are fenced.
-// A holder takes a member for fenced on the word of four voters, and then says so itself, until it has a break or
-// the member is back. So the word outlasts those who first gave it.
+// A holder takes a member for fenced once it has fenced that itself, and four voters say so. Liars therefore cannot
+// invent a fence. It then repeats the word until it has a break or the member is back.
 
 // fences sorts the absent members of the sets that a table's stretches have passed over, by their tags.
 type fences struct {
@@ -50,7 +50,8 @@ func (l *leasing) sortAbsent(s *stretch, before, next *fences, now time.Duration
 	for _, m := range slices.Concat(s.Forced...) {
 		switch tag := lease.Tag(m.ID); {
 		case s.Named.Has(m.ID) || slices.Contains(next.fenced, tag) || l.Overlay.Lists(m):
-		case slices.Contains(before.fenced, tag) || l.fencers(s, tag, own, now) >= standing.Fencers:
+		case slices.Contains(before.fenced, tag),
+			slices.Contains(own, tag) && l.fencers(s, tag, own, now) >= standing.Fencers:
 			next.fenced = append(next.fenced, tag)
 		case !slices.Contains(next.missing, tag) && len(next.missing) < lease.MaxPool:
 			next.missing = append(next.missing, tag)
