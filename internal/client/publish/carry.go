@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
@@ -88,13 +89,38 @@ func (p *parcel) begin(j *job) {
 			how := overlay.RouteOptions{Class: transport.Publish, Paths: 1}
 			for route := range j.Overlay.Route(ctx, ring.Position(j.Rand.Uint64()), how) {
 				if !route.Local {
-					p.sent = time.Now()
-					p.receipts, _ = wire.CarryMethod.Call(ctx, j.Endpoint, route.From, p.Carry) // or else none
+					p.send(j, route.From)
 					return
 				}
 			}
 		})
 	})
+}
+
+// send has a round's time of its own, since on a poor link the lookup takes most of one.
+func (p *parcel) send(j *job, carrier peerid.Peer) {
+	ctx, cancel := j.ForRound(j.ctx)
+	defer cancel()
+	p.sent = time.Now()
+	p.receipts, _ = wire.CarryMethod.Call(ctx, j.Endpoint, carrier, p.Carry) // or else none
+}
+
+// forRound gives a round its time, and keeps it open until its parcel is back.
+func (w *writing) forRound() (context.Context, context.CancelFunc) {
+	limited, stop := w.ForRound(w.ctx)
+	if w.parcel == nil {
+		return limited, stop
+	}
+	ctx, cancel := context.WithCancel(w.ctx)
+	back := w.parcel.back
+	w.lingering.Go(func() {
+		defer cancel()
+		defer stop()
+		async.Await(ctx, back)
+		async.Sleep(ctx, w.Endpoint.TypicalRTT())
+		async.Await(ctx, limited.Done())
+	})
+	return ctx, cancel
 }
 
 // collect stands in for a write to a replica.

@@ -80,7 +80,7 @@ func (w *writing) run() hop {
 		ask = w.collect
 	}
 	hints := takesHints(w.write.Shard, w.subject) && w.delivery.refuted < maxRefuted
-	limited, stop := w.ForRound(w.ctx)
+	limited, stop := w.forRound()
 	routes := w.routes(limited, hints)
 	round := quorum.Start(limited, w.Client, routes, ask)
 	h := w.follow(round, hints)
