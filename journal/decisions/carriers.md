@@ -53,6 +53,20 @@ place of three. A long post costs the network nearly twice what it did with seed
 costs its writer 2.5 s. A member lends only while its own writes leave room, and nobody asks in a strained network, where
 a long post now goes to three replicas of each shard from its own device.
 
+## Parcels that came back too late
+
+With carriers, ten long posts on 64 kbit/s took longer than without, and broke the limit of `TestABurstOfPostsOnAPoorLinkIsSaved`. In a trace, 2 of the first 33 parcels came back.
+The lookup of a carrier and the call shared one round's 2.5 s, and on that link the lookup took up to 2 s. So the writer paid for the parcel, gave it up, and sent the post itself.
+The call now has a round's time of its own, and the rounds that count its answers stay open until it is back. Answers still lapse 4 s after the parcel was sent.
+
+| 64 kbit/s, a queue of 300 ms | Seeds | All saved after | Sent, kB |
+|---|--:|--:|--:|
+| Before carriers | 3 | 132 to 164 s | 1,207 to 1,493 |
+| One time for the lookup and the call | 3 | 178 s, or not within 180 | 1,649 to 1,836 |
+| **A time for each** | 5 | 96 to 121 s | 949 to 1,347 |
+
+A silent carrier now holds a post up for the time of the lookup longer.
+
 ## Why an import still takes an hour
 
 20,000 posts in 20 minutes allow 6 kB each at the default upload. A post still takes 13 reads, for earlier versions and
