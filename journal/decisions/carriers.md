@@ -55,7 +55,7 @@ a long post now goes to three replicas of each shard from its own device.
 
 ## Parcels that came back too late
 
-With carriers, ten long posts on 64 kbit/s took longer than without, and broke the limit of `TestABurstOfPostsOnAPoorLinkIsSaved`. In a trace, 2 of the first 33 parcels came back.
+With carriers, ten long posts on 64 kbit/s took longer than without, and broke the limit of `TestABurstOfPostsOnAPoorLinkIsSaved`. In a trace, 2 of the first 34 parcels came back.
 The lookup of a carrier and the call shared one round's 2.5 s, and on that link the lookup took up to 2 s. So the writer paid for the parcel, gave it up, and sent the post itself.
 The call now has a round's time of its own, and the rounds that count its answers stay open until it is back. Answers still lapse 4 s after the parcel was sent.
 
