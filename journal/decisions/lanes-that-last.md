@@ -52,6 +52,7 @@ Posts still fare worse than with the old lanes: their p99 was 4.1 s against 1.8.
 - Roots then spent their whole 1.75 s in older lanes before they asked for votes. A root now reads its sample and no more.
 - **Wrong guess:** that a longer range changes nothing else. A lost home names a gap that reaches 100 s ahead, because lanes used to end by then. Writers would have filled the lanes of a lost hand-over for 18 minutes, and full pages would have lacked those posts with no flag.
   A contact now names lanes only for a minute after their last notice, and a lane's own check of them reaches 30 s ahead.
+  The same guess kept a dispute over lanes open until their range ended, so a word was flagged for ten minutes after a side with too few of its holders came back. The dispute now ends once those two times have run out.
 - Lanes were first counted by their posts' dates, as before. With two replicas dead and writers a second behind, 100 posts a second looked like 50, and the worse it went the cooler the term looked. The old rule for lanes that are short of upload had hidden that. A lane now counts arrivals, with those that it turns away.
 - Any lane can hold any post of its epoch. So a page that implied its marks put all other lanes' posts in doubt, and other lanes' matches made a lane's page look full. The reader now goes by the widths that it knows, and by what the lane's own holders list.
 

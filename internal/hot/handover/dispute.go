@@ -120,6 +120,18 @@ func (b *Book) Gained(s shard.Shard, h shard.Handover, records int) {
 	}
 }
 
+// QuietFor returns how long ago a dispute's lanes were last newly offered, or named by a notice, as they may be now.
+func (b *Book) QuietFor(s shard.Shard, h shard.Handover, named bool, now time.Duration) time.Duration {
+	o := b.disputes[s][h]
+	if o == nil {
+		return 0
+	}
+	if named {
+		o.noticed = now
+	}
+	return now - max(o.since, o.noticed)
+}
+
 // Copied ends the try that NextDispute began. all says that the children have no other record, and will take none.
 func (b *Book) Copied(s shard.Shard, h shard.Handover, all bool, now time.Duration) {
 	if o := b.disputes[s][h]; o != nil {

@@ -48,6 +48,8 @@ type offer struct {
 	// and emptied that they have been. copyAt is when that is next tried.
 	heard, copying, emptied bool
 	copyAt                  time.Duration
+	// noticed is when a notice was last seen to name its lanes.
+	noticed time.Duration
 }
 
 func (o *offer) endorse(more shard.Seal) {

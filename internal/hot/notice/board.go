@@ -20,9 +20,9 @@ const (
 	longestCrowd = time.Minute
 	// A notice is spread again every repeatEvery, for members that were away. In that time a member passes it on once for each herald.
 	repeatEvery = 20 * time.Second
-	// Lanes take posts for lanesTrusted after their last notice. A home that has lost its holders may have lost the
-	// hand-over too, and the gap that it then names reaches only so far ahead.
-	lanesTrusted = 3 * repeatEvery
+	// LanesTrusted is how long lanes take posts after their last notice. A home that has lost its holders may have lost
+	// the hand-over too, and the gap that it then names reaches only so far ahead.
+	LanesTrusted = 3 * repeatEvery
 )
 
 // board is the notices that a member has checked.
@@ -71,7 +71,7 @@ func (b board) lanes(home ring.Position, knownFor time.Duration, now time.Time) 
 	all, _ := b.homes.Get(home)
 	for _, p := range all {
 		end := p.Heat.Lanes.Range.Last()
-		trusted := min(end, posting.OrderAt(now)) <= posting.OrderAt(p.heard.Add(lanesTrusted))
+		trusted := min(end, posting.OrderAt(now)) <= posting.OrderAt(p.heard.Add(LanesTrusted))
 		if p.Heat.Query == 0 && trusted && end > posting.OrderAt(now.Add(-lanesKept)) && now.Sub(p.at).Abs() >= knownFor {
 			lanes = append(lanes, p.Heat.Lanes)
 		}

@@ -96,7 +96,7 @@ func TestLanesTakePostsOnlyWhileTheirHomeRepeatsThem(t *testing.T) {
 	b, lanes := newBoard(), lanesAt(epoch, 2)
 	end := posting.FirstAt(lanes.Lanes.Range.Last()).Time()
 	p := b.pin(lanes, epoch)
-	if b.lanes(home, 0, epoch.Add(lanesTrusted)) == nil || b.lanes(home, 0, epoch.Add(2*lanesTrusted)) != nil {
+	if b.lanes(home, 0, epoch.Add(LanesTrusted)) == nil || b.lanes(home, 0, epoch.Add(2*LanesTrusted)) != nil {
 		t.Error("lanes are not trusted for just as long as they should be")
 	}
 	if b.lanes(home, 0, end.Add(time.Minute)) != nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/hot/notice"
 )
 
 const disputesAtOnce = 4
@@ -43,8 +44,7 @@ func (k *handoverKeeper) copyChildren(s shard.Shard, h shard.Handover) (all bool
 	if k.r.table.Load().at(s.Position()) == nil {
 		return true
 	}
-	// Contacts may still be sending writers to the lanes.
-	inUse := h.Lanes() > 0 && h.Range.Last() >= posting.OrderAt(k.r.Clock.Now().Add(-dropAfter))
+	inUse := k.mayTakePosts(s, h)
 	gained := func(records int) {
 		k.r.mu.Lock()
 		defer k.r.mu.Unlock()
@@ -52,4 +52,17 @@ func (k *handoverKeeper) copyChildren(s shard.Shard, h shard.Handover) (all bool
 	}
 	fails := func(child shard.Shard) bool { return k.takeBack(s, child, gained) != nil }
 	return !slices.ContainsFunc(s.Children(h), fails) && !inUse
+}
+
+// mayTakePosts reports whether writers may still be sent to a dispute's lanes. No quorum has the hand-over,
+// so that ends with their epoch, or sooner once the last notice and the lanes' own checks of it have run out.
+func (k *handoverKeeper) mayTakePosts(s shard.Shard, h shard.Handover) bool {
+	if h.Lanes() == 0 || h.Range.Last() < posting.OrderAt(k.r.Clock.Now().Add(-dropAfter)) {
+		return false
+	}
+	sameEpoch := func(lanes shard.Handover) bool { return lanes.Range == h.Range }
+	named := slices.ContainsFunc(k.r.Notices.Lanes(s.Home), sameEpoch)
+	k.r.mu.Lock()
+	defer k.r.mu.Unlock()
+	return k.offers.QuietFor(s, h, named, k.r.Clock.Elapsed()) < notice.LanesTrusted+linkReaches+dropAfter
 }
