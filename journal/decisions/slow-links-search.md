@@ -21,6 +21,7 @@ A member that is short of upload stays, since its queues may be those of a crowd
 But [long round trips mark them too](shedding-together.md), so the slow link itself kept the member from leaving, in at least 18 seeds of 20. Only the upload counts now, and it leaves in all 20.
 
 **Live searches back off.** A feed reads all of its shards at each turn while one is flagged, so its pauses now double up to 12 s. Under strain, a stream that reads from holders does so every 3 s.
+This was built (b1712bc6) and removed. It gained nothing beyond noise, and with it one of 14 feeds on a thin link starved in 2 of 6 seeds, against 1 without it.
 The prototype always waited 3 s, which delays news in a calm network for nothing.
 
 ## What they gain

@@ -96,7 +96,7 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 		if ctx.Err() != nil || turn.falters && !yield(api.Event{}, errFaltering) {
 			return nil
 		}
-		next := time.Now().Add(max(turn.pause, w.backOff(r.Endpoint.Strained())))
+		next := time.Now().Add(turn.pause)
 		if turn.meanwhile != nil {
 			turn.meanwhile()
 		}

@@ -76,23 +76,6 @@ func costOf(want int) int {
 	return readBytes + readBytes*max(want-api.DefaultLimit, 0)/(api.MaxLimit-api.DefaultLimit)
 }
 
-// mostDoublings bounds the pauses of a stream whose heads fail.
-const mostDoublings = 3
-
-// backOff returns the least pause after a turn. A feed reads all of its shards again while one is flagged, so its
-// pauses double once it has said that it falters. Under strain a stream that cannot rest spares its holders too.
-// Relays are not spared, since a rarer turn would need their long pages.
-func (w *watch) backOff(strained bool) (pause time.Duration) {
-	if w.headFailures >= faltersAfter {
-		usual := time.Duration(w.headReads) * turnPerRead
-		pause = min(usual<<min(w.headFailures-faltersAfter+1, mostDoublings), settledAfter)
-	}
-	if strained && w.opened && !w.logs.tipping && !w.crowded {
-		pause = max(pause, pageEvery)
-	}
-	return pause
-}
-
 // readBill is what a stream pays before its next quest: the reads that it expects, and those that the last made beyond
 // what was expected.
 type readBill struct {
