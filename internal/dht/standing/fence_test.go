@@ -57,10 +57,10 @@ func (w *world) keepFences() {
 	}
 }
 
-// takeFences is for the first replica of a range. One fenced voter of five lets it pass over the other four.
-func (w *world) takeFences(at int, said map[*peer][]*peer) {
-	p, words, liars := w.ring[at], map[*peer]int{}, 0
-	var fellows []*peer
+// hearVoters returns a replica's honest voters in reach, how many of them fence each member, and the number of liars.
+func (w *world) hearVoters(at int, said map[*peer][]*peer) (fellows []*peer, words map[*peer]int, liars int) {
+	p := w.ring[at]
+	words = map[*peer]int{}
 	for i, voters := 0, 0; voters < ring.Voters && i < len(w.ring); i++ {
 		if v := w.ring[(at+i)%len(w.ring)]; p.table[v] {
 			if voters++; v.lies {
@@ -73,6 +73,13 @@ func (w *world) takeFences(at int, said map[*peer][]*peer) {
 			}
 		}
 	}
+	return fellows, words, liars
+}
+
+// takeFences is for the first replica of a range. One fenced voter of five lets it pass over the other four.
+func (w *world) takeFences(at int, said map[*peer][]*peer) {
+	p := w.ring[at]
+	fellows, words, liars := w.hearVoters(at, said)
 	var passed []*peer // the nearest first
 	for i, live := 1, 0; live < ring.Replicas && i < len(w.ring); i++ {
 		q := w.ring[(at-i+len(w.ring))%len(w.ring)]
