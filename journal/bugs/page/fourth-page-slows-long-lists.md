@@ -17,4 +17,9 @@ In 3023 the last standby was slow. In 3031 it had answered, but the read ended b
 **What is left.** At fa81b2c8, seed 3030 fails in another way. Its term has 64 lanes beside two replicas that show deleted posts, and three pages of the audit use all of their 1.75 s and are flagged.
 The reader's upload is the likely limit. [Counting its queue](../cuts/follows-lose-results.md) left two such pages. The seed passes at later commits, whose runs differ. [A later entry](../load/paging-spends-the-upload.md) has the cause.
 
-**Tests.** `TestTwoLiarsLeaveNoPageOfALongListLacking`, and the last transcripts in `standbys.txt` and `patience.txt`.
+**It is back, with [lanes that last](../../decisions/lanes-that-last.md).** The same schedule now ends with 24 lanes, and one of three runs failed its audit with flagged pages that lacked posts.
+A page asks seven holders of each lane, then asks for the proofs of marks, and then reads every lane again because a deleted post has left the page short. Those are some 500 requests, which take the reader's whole 2 s of upload.
+A flagged page makes the next one ask for its results again too, so the walk does not recover. Asking each lane for more at first (a wider margin; an eighth or a quarter more) did not help: six of nine runs failed.
+Not tried: to go on from each lane's own floor after a dispute, or lanes that divide an epoch by date.
+
+**Tests.** `TestKnownBugTwoLiarsInManyLanesLeaveLongPagesFlaggedAndLacking`, and the last transcripts in `standbys.txt` and `patience.txt`.
