@@ -51,6 +51,23 @@ An idle client sends nothing after its first map, and members count and survey o
 
 ## What it gains
 
+Waits are p50 / p99 in ms, in virtual time. Peers start with exact counts, and fetch the widths by their own calls.
+
+**Pairs of common words,** on 600 peers with full tables: `pairs` with words of 230, 150 and 56 posts a second. These are single runs, with lanes of 60 posts a second.
+
+| | 30th word, 482 searches | Over 400 ms | 100th word, 259 searches | Over 400 ms | One word | Upload for searches, kbit/s |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 279 / 660 | 10.6% | 272 / 756 | 15.4% | 134 / 246 | 96 |
+| Counts alone | 280 / 553 | 10.0% | 331 / 751 | 35.1% | 137 / 251 | 97 |
+| Counts and widths | **192 / 398** | **0.8%** | **210 / 580** | **7.7%** | 139 / 303 | 123 |
+
+So the widths bring the gain, and cost a quarter more bytes. Upkeep was 46 kbit/s in all three, since no map came due in the run.
+
+**What failed.** At first a search for one word took any width up to two lanes of 60. Such words have relays, so their lanes were read for nothing. On 600 peers those searches went from 31 to 64 kB, and the lanes refused the searches that needed them:
+13.7% of all took over 400 ms, against 10.5% with no map. A word by itself now takes a width only up to 80 posts a second.
+
+**Not shown.** The benchmark's crowd for the tag comes from clients, which spread no rumours. So what a rumour gains for the tag with a common word is unmeasured.
+
 Among rare words (`tail --parts rare`, 1,200 peers, one seed), searches for several words took 146 / 310 ms and 45 kB before, and 146 / 297 and 37 after. Reading two unlisted words side by side gave 146 / 290, which is noise, so that race is gone.
 
 **Tests.** `TestTwoLiarsCannotSteerAClientToTheCommonerWord`, `TestAFalseMapCostsNoPost`, `TestAWidthReachesAClientFromAnywhereOnTheRing`, `TestAPeerKeepsItsMapAcrossARestartThoughNobodyServesOne` and `TestALargeShardDoesNotOutweighTheOthers`.
