@@ -63,6 +63,16 @@ Waits are p50 / p99 in ms, in virtual time. Peers start with exact counts, and f
 
 So the widths bring the gain, and cost a quarter more bytes. Upkeep was 46 kbit/s in all three, since no map came due in the run.
 
+**The benchmark's part `words` shows no gain,** and the widths make it worse. These rows pool three seeds, against 1991cac5.
+
+| | p50 / p99 | Flagged | One round | kB |
+|---|--:|--:|--:|--:|
+| Before | 168 / 1,132 | 1.69% | 74.1% | 99 |
+| Counts alone | 168 / 1,150 | 1.68% | 74.4% | 99 |
+| Counts and widths | 168 / 1,251 | 2.21% | 75.0% | 105 |
+
+The cause is not traced. A guess is that the lab's lanes are only seconds old, and that hinted reads overload them. If widths also lose with older lanes, they and their survey should go.
+
 **What failed.** At first a search for one word took any width up to two lanes of 60. Such words have relays, so their lanes were read for nothing. On 600 peers those searches went from 31 to 64 kB, and the lanes refused the searches that needed them:
 13.7% of all took over 400 ms, against 10.5% with no map. A word by itself now takes a width only up to 80 posts a second.
 
