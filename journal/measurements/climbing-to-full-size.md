@@ -181,3 +181,10 @@ How much do waits and bytes grow from 2,000 peers to 20,000, 100,000 and 400,000
 | The hot tag | 4,500 | Relays near its home are short of upload. |
 
 The first row alone is over 1% of all searches, so no hedge can meet the target. Words need fewer lanes, or a way to reach them in one round trip.
+
+## 100,000 peers with lanes that last
+
+Since the last run, searches hear all holders that are in time, lanes last, every peer carries a map of heavy terms, and suggestions are a request of their own.
+
+**Questions.** Are the promises kept with the new layout, where every writer is a stranger and the tag has its absolute rate? Which searches and posts are slowest now?
+Does [the benchmark on one machine](../../docs/verify/tail.md) put the classes in the same order, and within a quarter? It has no part in which one peer is a lane, a relay and a holder at once.
