@@ -68,6 +68,10 @@ type (
 	SignedVersion = api.SignedVersion
 	// Trend is a hashtag that is busy now.
 	Trend = api.Trend
+	// Follows are the keys that somebody follows.
+	Follows = api.Follows
+	// FollowReceipt is the outcome of following or unfollowing a key.
+	FollowReceipt = api.FollowReceipt
 	// Mutes are the keys that an identity has muted itself, and the lists that it follows.
 	Mutes = api.Mutes
 	// MuteList is the keys that one member's published list hides.

@@ -11,6 +11,9 @@ import { fold, read } from "./words.mjs";
 /** @typedef {{readings: import("./readings.mjs").Readings, bearers: Bearers, isNegated?: boolean}} Facts */
 /** @typedef {(post: Content & Facts) => number} Test gives no, maybe or yes */
 
+/** Stands for from:following among usernames, none of which has a space. */
+export const following = " following";
+
 /** @type {(holds: boolean) => number} */
 const verdict = (holds) => (holds ? yes : no);
 
@@ -57,7 +60,7 @@ function testOf(typed, me, names) {
   switch (name) {
     case "from": {
       if (/^(me|[0-9a-f]{64})$/.test(value)) return ({ author }) => (author === key ? yes : no);
-      const username = value.replace(/^@/, "");
+      const username = value === "following" ? following : value.replace(/^@/, "");
       names.add(username);
       return isBy(username);
     }

@@ -1,6 +1,7 @@
 // A client for a Murmur gateway, which it does not trust: it checks what it is shown, and what it is asked to sign.
 // It needs Web Crypto with Ed25519, and nothing else. docs/build/gateway.md shows its use.
-import { matcher, mayBeNamed } from "./matching.mjs";
+import { followsOf } from "./follows.mjs";
+import { following, matcher, mayBeNamed } from "./matching.mjs";
 import {
   base64Of,
   bytesOf,
@@ -208,15 +209,19 @@ export class Gateway {
   }
 
   /**
-   * Finds posts, newest first. With suggest, an empty answer waits for its suggestions.
-   * @type {(query: string, page?: Page & {suggest?: boolean}) => Promise<Answer<Post> & {suggestions: string[]}>}
+   * Finds posts, newest first. With suggest, an empty answer waits for its suggestions. With profiles, it has those
+   * of its authors.
+   * @type {(query: string, page?: Page & {suggest?: boolean, profiles?: boolean}) =>
+   *   Promise<Answer<Post> & {suggestions: string[], profiles: {[key: string]: Profile}}>}
    */
   search = async (query, page) => {
     const answer = await this.#get("/v1/search", { q: query, as: this.key, ...page });
     const [posts, matches] = [await this.#posts(answer.results), matcher(query, this.key)];
     const bearers = await this.#bearersFor(posts, matches);
     const checked = sifted(answer, posts, (post) => matches(post, bearers));
-    return { ...checked, suggestions: answer.suggestions ?? [] };
+    const named = (await this.#profiles(Object.values(answer.profiles ?? {}))).filter((p) => this.#isNewest(p));
+    const profiles = Object.fromEntries(named.map((profile) => [profile.key, profile]));
+    return { ...checked, suggestions: answer.suggestions ?? [], profiles };
   };
 
   /**
@@ -244,12 +249,16 @@ export class Gateway {
   };
 
   /**
-   * Finds profiles by name.
-   * @type {(query: string, page?: Page) => Promise<Answer<Profile>>}
+   * Finds profiles by name. followed and followed_by are the gateway's word.
+   * @type {(query: string, page?: Page) => Promise<Answer<Profile & {followed?: true, followed_by?: number}>>}
    */
   people = async (query, page) => {
-    const answer = await this.#get("/v1/people", { q: query, ...page });
-    return sifted(answer, await this.#profiles(answer.results), (p) => mayBeNamed(query, p) && this.#isNewest(p));
+    const answer = await this.#get("/v1/people", { q: query, as: this.key, ...page });
+    const profiles = (await this.#profiles(answer.results)).map((profile) => {
+      const { followed, followed_by } = answer.results.find((/** @type {Signed} */ p) => p.signed === profile.signed);
+      return { ...profile, ...(followed && { followed }), ...(followed_by && { followed_by }) };
+    });
+    return sifted(answer, profiles, (p) => mayBeNamed(query, p) && this.#isNewest(p));
   };
 
   /**
@@ -520,7 +529,10 @@ export class Gateway {
    */
   async #bearersFor(posts, matches) {
     const now = Date.now();
-    for (const [name, { askedAt }] of this.#bearers) if (Math.abs(now - askedAt) >= dueMs) this.#bearers.delete(name);
+    for (const [name, { askedAt }] of this.#bearers) {
+      // Only its owner changes a list of follows, and a gateway that ignores a change could hide that too.
+      if (name !== following && Math.abs(now - askedAt) >= dueMs) this.#bearers.delete(name);
+    }
     const bearers = new Map(this.#bearers);
     const [unknown, recent] = [false, true].map((has) => matches.names.filter((name) => bearers.has(name) === has));
     for (const names of [unknown, recent]) {
@@ -539,12 +551,14 @@ export class Gateway {
    * @param {string} name
    */
   async #bearersOf(name) {
-    const maxPages = 6; // a peer refuses a name that over a hundred bear
+    if (name === following) return { keys: this.key ? await followsOf(this) : [], areAll: true };
+    const maxPages = 6; // those whom the client follows come first
     const keys = [];
     /** @type {string | undefined} */
     let cursor;
     for (let page = 0; page < maxPages; page++) {
-      const answer = await withinTheRate(() => this.#get("/v1/people", { q: name, cursor }));
+      const query = { q: name, as: this.key, cursor, limit: cursor && 100 };
+      const answer = await withinTheRate(() => this.#get("/v1/people", query));
       const profiles = await this.#profiles(answer.results);
       const exact = profiles.filter(({ username }) => fold(username) === name);
       const current = exact.filter((profile) => this.#isNewest(profile));

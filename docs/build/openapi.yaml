@@ -176,6 +176,7 @@ paths:
       summary: One page of matching posts, newest first
       parameters:
         - {name: patient, in: query, description: Lets the search take over 2 s on a slow link., schema: {type: boolean, default: false}}
+        - {name: profiles, in: query, description: Adds the profiles of the authors., schema: {type: boolean, default: false}}
         - {name: suggest, in: query, description: Makes an empty answer wait for suggestions., schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/me"
@@ -503,6 +504,64 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MuteListReceipt"}}}}
         "202": {description: Pending, content: {application/json: {schema: {$ref: "#/components/schemas/MuteListReceipt"}}}}
         "429": {$ref: "#/components/responses/RateLimited"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/follows:
+    parameters:
+      - $ref: "#/components/parameters/me"
+    get:
+      operationId: listFollows
+      summary: List whom an identity, or any key, follows
+      responses:
+        "200":
+          description: The keys
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [keys]
+                properties:
+                  keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/follows/{key}:
+    parameters:
+      - $ref: "#/components/parameters/key"
+      - $ref: "#/components/parameters/me"
+    put:
+      operationId: followKey
+      summary: Follow a key, in public
+      responses: &followReceipts
+        "200": {description: Saved, content: {application/json: {schema: {$ref: "#/components/schemas/FollowReceipt"}}}}
+        "202": {description: Pending, content: {application/json: {schema: {$ref: "#/components/schemas/FollowReceipt"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: unfollowKey
+      summary: Stop following a key
+      responses: *followReceipts
+
+  /v1/follow-changes:
+    post:
+      operationId: beginFollowChange
+      summary: Begin to follow or unfollow with a key of your own. /v1/mute-list-changes/{id} gives the writes to sign.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [key, followed]
+              additionalProperties: false
+              properties:
+                key: {$ref: "#/components/schemas/Key"}
+                followed: {type: boolean}
+                as: {type: string}
+      responses:
+        "201":
+          description: The change, of which nothing is published yet
+          content:
+            application/json:
+              schema: {type: object, required: [id, key], properties: {id: {type: string}, key: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/mute-list-changes:
@@ -877,6 +936,14 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         muted: {type: boolean}
 
+    FollowReceipt:
+      type: object
+      required: [key, followed, state]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        followed: {type: boolean}
+        state: {type: string, enum: [saved, pending]}
+
     Post:
       type: object
       required: [id, author, time, text, signed, signature]
@@ -911,6 +978,8 @@ components:
         signed: {type: string, format: byte, description: Holds the username verbatim as UTF-8.}
         signature: {type: string, format: byte, description: The key's Ed25519 signature of `signed`.}
         payload: {$ref: "#/components/schemas/Payload"}
+        followed: {type: boolean, description: "In a search for people: the identity follows this key. Not signed."}
+        followed_by: {type: integer, description: "Among namesakes: how many of the identity's follows follow this key. Not signed."}
         merged:
           type: array
           description: Other versions that fields are from, if edits have crossed.
@@ -948,6 +1017,7 @@ components:
         - {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/Post"}}}}
         - type: object
           properties:
+            profiles: {type: object, additionalProperties: {$ref: "#/components/schemas/Profile"}, description: "With profiles=true, those of the authors, by key. One that was not read in time is left out."}
             suggestions: {type: array, items: {type: string}, description: "In an empty answer with suggest=true, near queries that have results."}
 
     TrendAnswer:

@@ -83,6 +83,7 @@ type Peer interface {
 	Profile(ctx context.Context, key string) (Answer[Profile], error)
 
 	Muting
+	Following
 }
 
 // Identity is a signing key kept on this peer under a local name.
@@ -214,6 +215,8 @@ type Request struct {
 	Suggest bool
 	// Patient is for Search alone. It lets that take over 2 s on a link that is too slow or thin for an answer by then.
 	Patient bool
+	// Profiles is for Search alone. The answer then has the profiles of its authors.
+	Profiles bool
 	// Resume is for Watch alone. It carries on a stream that has ended, and is the Since of its last EventCurrent.
 	Resume *time.Time
 }
@@ -236,6 +239,8 @@ type Answer[T any] struct {
 	Shards []ShardAnswer `json:"shards"`
 	// Suggestions are near queries that have results, if a search that asked for them has none.
 	Suggestions []string `json:"suggestions,omitempty"`
+	// Profiles are those of the authors, by key, if a search asked for them. One that was not read in time is left out.
+	Profiles map[string]Profile `json:"profiles,omitzero"`
 	// Muted are the keys that a page of people leaves out because they are muted.
 	Muted []string `json:"muted,omitempty"`
 }
@@ -287,6 +292,10 @@ type Profile struct {
 	Signature   []byte `json:"signature"`
 	// Merged are other versions that fields are from, if edits have crossed. The username is always that of Signed.
 	Merged []SignedVersion `json:"merged,omitempty"`
+	// In a search for people, Followed says that the viewer follows this key. Among namesakes, FollowedBy counts
+	// those whom the viewer follows that do. Neither is signed.
+	Followed   bool `json:"followed,omitempty"`
+	FollowedBy int  `json:"followed_by,omitempty"`
 }
 
 // SignedVersion is a version of a profile as its author signed it.

@@ -149,7 +149,7 @@ func (s *signing) postsUntil(ctx context.Context, until time.Time, begun map[str
 	if err != nil {
 		return nil, err
 	}
-	query := fmt.Sprintf("(from:%s OR (from:%[1]s %s))", s.key, MuteListLabel)
+	query := fmt.Sprintf("(from:%s OR (from:%[1]s %s) OR (from:%[1]s %[3]s))", s.key, MuteListLabel, FollowsLabel)
 	if !until.IsZero() {
 		query += " until:" + until.UTC().Format(time.RFC3339Nano)
 	}

@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"iter"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // Write is one write by a key whose secret the peer lacks. Exactly one of Post, Delete, Profile and Purge is set.
@@ -52,7 +54,7 @@ func WithSigner(peer Peer, signer crypto.Signer) (Peer, error) {
 	if !ok {
 		return nil, Errorf(ErrInvalid, "the key is not an Ed25519 key")
 	}
-	return &signing{Peer: peer, signer: signer, key: hex.EncodeToString(key)}, nil
+	return &signing{Peer: peer, signer: signer, key: hex.EncodeToString(key), following: semaphore.NewWeighted(1)}, nil
 }
 
 type signing struct {
@@ -61,6 +63,8 @@ type signing struct {
 	key    string
 	// muteListChange is the ID of that of all its writes, if any.
 	muteListChange string
+	// following makes the changes of its follows take turns, so that none stops another.
+	following *semaphore.Weighted
 }
 
 var errOwnKey = Errorf(ErrInvalid, "with a key of your own there is no other identity, and no secret on the peer")

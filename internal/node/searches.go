@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"math"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/client/search"
@@ -14,10 +15,15 @@ import (
 // Search returns a page of the posts that match a query, newest first.
 func (n *Node) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
 	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Post], error) {
+		find, began := n.reader.Posts, time.Now()
 		if request.Suggest {
-			return n.reader.PostsOrSuggestions(ctx, request, n.me(request))
+			find = n.reader.PostsOrSuggestions
 		}
-		return n.reader.Posts(ctx, request, n.me(request))
+		answer, err := find(ctx, request, n.me(request))
+		if err == nil && request.Profiles {
+			n.reader.AddProfiles(ctx, &answer, began)
+		}
+		return answer, err
 	})
 }
 
@@ -51,6 +57,7 @@ func (n *Node) me(request api.Request) search.Me {
 	return search.Me{
 		Key:   func() (posting.Key, error) { return n.Viewer(request.As) },
 		Hides: n.Hides(request),
+		Lists: n.FollowLists(),
 	}
 }
 

@@ -109,7 +109,7 @@ func rootCommand() *cobra.Command {
 		postCommand(), receiptCommand(), showCommand(), deleteCommand(), pendingCommand(), cancelCommand(),
 		confirmCommand(),
 		profileCommand(), identityCommand(), leaveCommand(), importCommand(), importsCommand(),
-		exportCommand(), muteCommand(), unmuteCommand(), muteListCommand(), pageCommand())
+		exportCommand(), followCommand(), unfollowCommand(), muteCommand(), unmuteCommand(), muteListCommand(), pageCommand())
 	return root
 }
 

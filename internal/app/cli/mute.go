@@ -13,7 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/text"
 )
 
-// muter is an identity that a command about mutes acts as.
+// muter is an identity that a command about mutes or follows acts as.
 type muter struct {
 	*session
 	me api.Peer
@@ -128,14 +128,9 @@ func (m muter) publish(ctx context.Context, public bool) error {
 	if err != nil {
 		return err
 	}
-	receipt, err := m.me.MakeMuteListChange(ctx, change)
-	for limited := new(api.RateLimitError); errors.As(err, &limited); {
-		fmt.Fprintf(m.notes, "Waiting %s for this identity's rate.\n", limited.RetryAfter.Round(time.Second))
-		if !async.Sleep(ctx, limited.RetryAfter) {
-			return ctx.Err()
-		}
-		receipt, err = m.me.MakeMuteListChange(ctx, change)
-	}
+	receipt, err := withinRate(ctx, m.session, func() (api.MuteListReceipt, error) {
+		return m.me.MakeMuteListChange(ctx, change)
+	})
 	if err != nil {
 		return err
 	}
@@ -150,6 +145,18 @@ func (m muter) publish(ctx context.Context, public bool) error {
 			fmt.Fprintf(m.notes, "Others follow it with 'murmur mute-list follow %s'.\n", text.Printable(receipt.Key))
 		}
 	})
+}
+
+// withinRate repeats a change of a list for as long as the identity's rate refuses it.
+func withinRate[T any](ctx context.Context, s *session, change func() (T, error)) (T, error) {
+	receipt, err := change()
+	for limited := new(api.RateLimitError); errors.As(err, &limited); receipt, err = change() {
+		fmt.Fprintf(s.notes, "Waiting %s for this identity's rate.\n", limited.RetryAfter.Round(time.Second))
+		if !async.Sleep(ctx, limited.RetryAfter) {
+			return receipt, ctx.Err()
+		}
+	}
+	return receipt, err
 }
 
 // adviseOnKey is for those who give the fingerprint that they see beside a post.

@@ -155,6 +155,9 @@ func (c *Client) Search(ctx context.Context, request api.Request) (api.Answer[ap
 	if request.Suggest {
 		query += "&suggest=true"
 	}
+	if request.Profiles {
+		query += "&profiles=true"
+	}
 	if request.Patient {
 		query += "&patient=true"
 	}

@@ -22,7 +22,9 @@ type inputs struct {
 
 // routeInputs leaves out the routes that take nothing.
 var routeInputs = map[string]inputs{
-	"GET /v1/search":          {parameters: []string{"q", "limit", "cursor", "as", "unmuted", "suggest", "patient"}},
+	"GET /v1/search": {parameters: []string{
+		"q", "limit", "cursor", "as", "unmuted", "suggest", "patient", "profiles",
+	}},
 	"GET /v1/suggestions":     {parameters: []string{"q", "as", "unmuted"}},
 	"GET /v1/trending":        {parameters: []string{"limit", "as", "unmuted"}},
 	liveRoute:                 {parameters: []string{"q", "as", "unmuted", "resume"}},
@@ -40,6 +42,11 @@ var routeInputs = map[string]inputs{
 	"POST /v1/purges":         {body: true},
 	"POST /v1/writes/prepare": {body: true},
 	"POST /v1/writes":         {body: true},
+
+	"GET /v1/follows":          {parameters: []string{"as"}},
+	"PUT /v1/follows/{key}":    {parameters: []string{"as"}},
+	"DELETE /v1/follows/{key}": {parameters: []string{"as"}},
+	"POST /v1/follow-changes":  {body: true},
 
 	"GET /v1/muted":                   {parameters: []string{"as"}},
 	"PUT /v1/muted/{key}":             {parameters: []string{"as"}},

@@ -120,6 +120,7 @@ func readPageRequest(r *http.Request) (api.Request, error) {
 		}
 	}
 	flags := map[string]*bool{"unmuted": &request.Unmuted, "suggest": &request.Suggest, "patient": &request.Patient}
+	flags["profiles"] = &request.Profiles
 	for name, flag := range flags {
 		if !values.Has(name) {
 			continue

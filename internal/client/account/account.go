@@ -10,6 +10,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/network"
+	"github.com/murmur-search/murmur/internal/client/follows"
 	"github.com/murmur-search/murmur/internal/client/publish"
 	"github.com/murmur-search/murmur/internal/client/search"
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -43,6 +44,7 @@ type Account struct {
 	muted       mutedKeys
 	listReads   listReads
 	listChanges listChanges
+	follows     *follows.Lists
 	// withdrawals has the IDs of those that are waiting to be cleared up after.
 	withdrawals sync.Map
 
@@ -61,9 +63,10 @@ func Open(cfg Config) (*Account, error) {
 		store: cfg.Store, rules: cfg.Rules, clock: cfg.Clock, keyring: keyring, submitters: newSubmitters(),
 		delegates:   delegates{store: cfg.Store, network: cfg.Rules.ID(), seed: cfg.PeerSeed},
 		listReads:   listReads{began: map[posting.Key]time.Time{}},
-		listChanges: listChanges{latest: map[posting.Key]*listChange{}},
+		listChanges: listChanges{latest: map[setName]*listChange{}},
 	}
 	a.ctx = a.chores.Open()
+	a.follows = follows.New(a.ctx, &a.chores, a.readFollows)
 	if err := publish.ResumeTime(a.store, a.clock); err != nil {
 		return nil, err
 	}

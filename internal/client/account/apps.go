@@ -115,6 +115,9 @@ func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome,
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return api.Outcome{}, err
 	}
+	if record.Kind == posting.Tombstone || record.IsSetRecord() {
+		defer a.follows.Forget(record.Author)
+	}
 	var outcome api.Outcome
 	switch {
 	case signed.MuteListChange != "":

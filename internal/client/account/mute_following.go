@@ -2,7 +2,6 @@ package account
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -35,7 +34,7 @@ func (a *Account) rereadLists(publishers keySet) {
 		}
 		l.began[publisher] = time.Now()
 		a.chores.TryGo(func() {
-			if keys, err := a.readList(a.ctx, publisher); err == nil {
+			if keys, err := a.readList(a.ctx, setName{publisher, api.MuteListLabel}); err == nil {
 				a.renewList(publisher, keys)
 			}
 		})
@@ -53,12 +52,6 @@ func (a *Account) renewList(publisher posting.Key, keys keySet) {
 	})
 }
 
-// readList has room for a list whose keys are all in two records, as while it changes.
-func (a *Account) readList(ctx context.Context, publisher posting.Key) (keySet, error) {
-	set, err := api.ReadSet(ctx, a.searchSet, publisher.String(), api.MuteListLabel, 2*api.MaxListedMutes+1)
-	return slices.SortedFunc(maps.Keys(set.Keys()), compareKeys), err
-}
-
 func (a *Account) followMutes(ctx context.Context, as, hexKey string, follow bool) (list api.MuteList, err error) {
 	publisher, err := parseKey(hexKey)
 	if err != nil {
@@ -66,7 +59,7 @@ func (a *Account) followMutes(ctx context.Context, as, hexKey string, follow boo
 	}
 	var keys keySet
 	if follow {
-		if keys, err = a.readList(ctx, publisher); err != nil {
+		if keys, err = a.readList(ctx, setName{publisher, api.MuteListLabel}); err != nil {
 			return list, err
 		} else if len(keys) == 0 {
 			a.renewList(publisher, nil)

@@ -15,7 +15,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
-// Only the latest change of a key's list of mutes may write. A change begins, reads and writes in the key's turn, so it
+// Only the latest change of a set may write. A change begins, reads and writes in the set's turn, so it
 // finds all that the earlier ones will ever post or delete.
 
 // postsPerRead bounds the posts that a change makes before it looks again for another device's withdrawal.
@@ -32,7 +32,7 @@ var (
 		"this write keeps a key on a list while another is taken off, and makes nothing public that was not")
 )
 
-// listChange is a change under way. Its fields are guarded by the key's turn.
+// listChange is a change under way. Its fields are guarded by the set's turn.
 type listChange struct {
 	api.MuteListChange
 	*keyset.Change
@@ -44,17 +44,23 @@ type listChange struct {
 
 type listChanges struct {
 	mu     sync.Mutex
-	latest map[posting.Key]*listChange
+	latest map[setName]*listChange
 }
 
 // replace hands the earlier change's writes on to the next.
 func (l *listChanges) replace(next *listChange) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if last := l.latest[next.owner]; last != nil {
+	if last := l.latest[next.setName]; last != nil {
 		next.written = last.written
 	}
-	l.latest[next.owner] = next
+	l.latest[next.setName] = next
+}
+
+func (l *listChanges) of(name setName) *listChange {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.latest[name]
 }
 
 func (l *listChanges) find(id string) (*listChange, error) {
@@ -68,18 +74,18 @@ func (l *listChanges) find(id string) (*listChange, error) {
 	return nil, errChangeStopped
 }
 
-func (a *Account) takeListTurn(ctx context.Context, owner posting.Key) (done func(), err error) {
-	return a.publisher.TakeTurn(ctx, "list "+owner.String())
+func (a *Account) takeListTurn(ctx context.Context, name setName) (done func(), err error) {
+	return a.publisher.TakeTurn(ctx, name.label+" "+name.owner.String())
 }
 
-// inListChange does some of a change's work in its key's turn, unless the change has been stopped.
+// inListChange does some of a change's work in its set's turn, unless the change has been stopped.
 func inListChange[T any](ctx context.Context, a *Account, id string, work func(*listChange) (T, error)) (T, error) {
 	var none T
 	change, err := a.listChanges.find(id)
 	if err != nil {
 		return none, err
 	}
-	done, err := a.takeListTurn(ctx, change.owner)
+	done, err := a.takeListTurn(ctx, change.setName)
 	if err != nil {
 		return none, err
 	}
@@ -107,16 +113,28 @@ func (a *Account) beginListChange(ctx context.Context, as string, public bool) (
 		c.Muted, c.Unmuted = own.Muted.inHex(), c.unmuted.inHex()
 	}
 	if owner == (posting.Key{}) && len(c.Muted) > 0 {
-		made, release, err := a.keyring.holdOrMake(ctx, as)
-		if err != nil {
+		if owner, err = a.keyOfWriter(ctx, as); err != nil {
 			return nil, err
 		}
-		release()
-		owner = made.Key()
 	}
-	c.ID, c.Key, c.Public = rand.Text(), owner.String(), public
-	c.ownSet = ownSet{owner: owner, label: api.MuteListLabel, written: map[posting.ID]*ownWrite{}}
-	done, err := a.takeListTurn(ctx, owner)
+	c.Public = public
+	return a.begin(ctx, c, setName{owner, api.MuteListLabel})
+}
+
+// keyOfWriter returns the key of a local identity, and makes the default one if need be.
+func (a *Account) keyOfWriter(ctx context.Context, as string) (posting.Key, error) {
+	made, release, err := a.keyring.holdOrMake(ctx, as)
+	if err != nil {
+		return posting.Key{}, err
+	}
+	defer release()
+	return made.Key(), nil
+}
+
+func (a *Account) begin(ctx context.Context, c *listChange, name setName) (*api.MuteListChange, error) {
+	c.ID, c.Key = rand.Text(), name.owner.String()
+	c.ownSet = ownSet{setName: name, written: map[posting.ID]*ownWrite{}}
+	done, err := a.takeListTurn(ctx, name)
 	if err != nil {
 		return nil, err
 	}
@@ -214,6 +232,9 @@ func (a *Account) plan(ctx context.Context, c *listChange) (api.MuteListReceipt,
 	if err != nil {
 		return api.MuteListReceipt{}, err
 	}
+	if c.label == api.FollowsLabel {
+		a.follows.Set(c.owner, keysIn(set))
+	}
 	step, err := c.Next(set)
 	receipt.Listed, receipt.Writes = c.Size(set), c.writesOf(step)
 	switch {
@@ -234,10 +255,10 @@ func (a *Account) plan(ctx context.Context, c *listChange) (api.MuteListReceipt,
 func (c *listChange) checkSize(set keyset.Set) error {
 	switch size, had := c.Size(set), len(set.Keys()); {
 	case c.checked || !c.Public:
-	case size+had == 0:
+	case size+had == 0 && c.label == api.MuteListLabel:
 		return api.Errorf(api.ErrInvalid, "the identity has muted nobody on this peer, and has no list")
-	case size > max(api.MaxListedMutes, had):
-		return api.Errorf(api.ErrInvalid, "a list holds at most %d keys, and %d are muted", api.MaxListedMutes, size)
+	case size > max(c.maxKeys(), had):
+		return api.Errorf(api.ErrInvalid, "a list holds at most %d keys, and this one would have %d", c.maxKeys(), size)
 	}
 	c.checked = true
 	return nil

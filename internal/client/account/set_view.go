@@ -14,10 +14,23 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
-// ownSet is what this peer knows of a set that it changes.
-type ownSet struct {
+// setName identifies one of an author's sets.
+type setName struct {
 	owner posting.Key
 	label string
+}
+
+// maxKeys is the most that a change lets the set have.
+func (n setName) maxKeys() int {
+	if n.label == api.FollowsLabel {
+		return api.MaxFollows
+	}
+	return api.MaxListedMutes
+}
+
+// ownSet is what this peer knows of a set that it changes.
+type ownSet struct {
+	setName
 	// read has the network's records by ID, as of the current change's last read. It is nil before the first.
 	read map[string]keyset.Record
 	// written are this peer's writes that a read may still lack.
@@ -36,6 +49,12 @@ type ownWrite struct {
 
 func (a *Account) searchSet(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
 	return a.reader.Posts(ctx, request, search.Me{Hides: a.Hides(request)})
+}
+
+// readList has room for a list whose keys are all in two records, as while it changes.
+func (a *Account) readList(ctx context.Context, name setName) (keySet, error) {
+	set, err := api.ReadSet(ctx, a.searchSet, name.owner.String(), name.label, 2*name.maxKeys()+1)
+	return keysIn(set), err
 }
 
 // view returns the set with this peer's pending writes applied, and whether it has any. If the network is lost in the

@@ -48,8 +48,8 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 	var plannedAt time.Time
 	changes := slices.ContainsFunc(search, canChange)
 	me, hasUnmuted := notingUnmutes(me)
-	isAnother := changesOfMe(search, me)
-	hasChanged := func() bool { return isAnother() || hasUnmuted() }
+	isAnother, followsOthers := changesOfMe(search, me), changesOfFollows(search, me)
+	hasChanged := func() bool { return isAnother() || followsOthers() || hasUnmuted() }
 	bill := &readBill{subscriptions: v, expected: len(search)}
 	billForID := new(*bill)
 	w := newWatch(r.Verifier.Now, r.postOf, func(q quest) finding {

@@ -20,6 +20,7 @@ const maxPromoted = 20
 func (r *Reader) People(ctx context.Context, request api.Request, me Me) (answer api.Answer[api.Profile], err error) {
 	start := time.Now()
 	s := &peopleSearch{Reader: r, me: me, current: map[posting.ID]chan *posting.Record{}}
+	s.began, s.closeness = start, map[posting.Key]closeness{}
 	if s.limit, err = limitOf(request); err != nil {
 		return answer, err
 	}
@@ -31,6 +32,7 @@ func (r *Reader) People(ctx context.Context, request api.Request, me Me) (answer
 	}
 	within, cancel := r.inTime(ctx, shallowDeadline)
 	began := s.at
+	_, _ = me.follows(anyAge) // a list that has never been read is read beside the names
 	s.begin(within)
 	more := s.fill(within)
 	if !more && !s.unsure && request.Cursor != "" {
@@ -47,6 +49,7 @@ func (r *Reader) People(ctx context.Context, request api.Request, me Me) (answer
 	}
 	s.at = s.at.giving(shown, s.muted)
 	answer.Results, answer.Shards = r.profilesOf(shown), s.accounts
+	s.noteCloseness(answer.Results, shown)
 	for _, p := range s.muted {
 		answer.Muted = append(answer.Muted, p.Author.String())
 	}
@@ -73,6 +76,9 @@ type peopleSearch struct {
 	// familiar and remembered are what Reader.acquaintances returns.
 	familiar   map[posting.Key]acquaintance
 	remembered []*posting.Record
+	// closeness has those of the viewer's circle, as far as it has been weighed since the search began.
+	closeness map[posting.Key]closeness
+	began     time.Time
 	// current gives what confirm has found, or nil if it is not sure.
 	current map[posting.ID]chan *posting.Record
 
@@ -187,15 +193,18 @@ func (s *peopleSearch) promote(ctx context.Context) bool {
 		group = group[:1]
 	}
 	listed := map[posting.ID]*posting.Record{}
+	var first []*stretch
 	for i, list := range group {
 		if list.Mode == shard.Scattered {
 			break // it may be slow, and a full page does not need it
 		}
 		got := s.first[at+i]()
+		first = append(first, got)
 		for _, p := range got.people {
 			listed[p.ID] = p.Record
 		}
 	}
+	s.weighNamesakes(ctx, group, first, listed)
 	candidates := s.familiarIn(group, listed)
 	if len(candidates) > 0 && len(s.page) == s.limit {
 		return false
@@ -219,11 +228,13 @@ func (s *peopleSearch) promote(ctx context.Context) bool {
 	return true
 }
 
-// familiarIn returns the familiar profiles of some lists that are yet to be shown: the chosen first, then the nearest, then the longest known.
+// familiarIn returns the familiar profiles of some lists that are yet to be shown:
+// the circle first, then the chosen, then the nearest, then the longest known.
 func (s *peopleSearch) familiarIn(group []shard.List, listed map[posting.ID]*posting.Record) (familiar []*posting.Record) {
 	var people []person
 	consider := func(p *posting.Record) {
-		if _, known := s.familiar[p.Author]; known && !s.me.Hides(p.Author) && !s.at.gave(p.Author) {
+		_, known := s.familiar[p.Author]
+		if _, inCircle := s.closeness[p.Author]; (known || inCircle) && !s.me.Hides(p.Author) && !s.at.gave(p.Author) {
 			if rank, ok := rankIn(group, p); ok {
 				people = append(people, person{p, rank})
 			}
@@ -239,7 +250,8 @@ func (s *peopleSearch) familiarIn(group []shard.List, listed map[posting.ID]*pos
 	}
 	slices.SortFunc(people, func(p, q person) int {
 		a, b := s.familiar[p.Author], s.familiar[q.Author]
-		return cmp.Or(cmp.Compare(b.level, a.level), cmp.Compare(p.rank.Distance, q.rank.Distance), cmp.Compare(a.since, b.since), p.rank.Compare(q.rank))
+		return cmp.Or(s.closeness[p.Author].compare(s.closeness[q.Author]), cmp.Compare(b.level, a.level),
+			cmp.Compare(p.rank.Distance, q.rank.Distance), cmp.Compare(a.since, b.since), p.rank.Compare(q.rank))
 	})
 	for _, p := range people[:min(len(people), max(maxPromoted-s.at.ahead, 0))] {
 		familiar = append(familiar, p.Record)

@@ -3,10 +3,9 @@ package search
 import (
 	"context"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/client/follows"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/data/text"
@@ -18,6 +17,8 @@ type Me struct {
 	Key func() (posting.Key, error)
 	// Hides reports whether an author is muted.
 	Hides func(posting.Key) bool
+	// Lists has whom keys follow. It is used only for people, usernames and from:following.
+	Lists *follows.Lists
 }
 
 // plan is a search whose authors have become keys.
@@ -61,7 +62,7 @@ func (r *Reader) replan(
 		return !slices.ContainsFunc(shown, func(post *posting.Record) bool { return post.Author == key })
 	}
 	p := plan{sure: true, named: without(last.named, unshown)}
-	bearers, err := r.bearersOf(ctx, search, &p)
+	bearers, err := r.bearersOf(ctx, search, me, &p)
 	if err != nil {
 		return p, err
 	}
@@ -75,7 +76,7 @@ func (r *Reader) replan(
 			parts = append(parts, r.formerMentions(&p, a.Query, key, last.mentioned, shown)...)
 			a.Query = a.For(key)
 		}
-		except, err := keysOf(a.Except, bearers, me)
+		except, err := keysOf(a.Except, bearers, me, false)
 		if err != nil {
 			return p, err
 		}
@@ -83,7 +84,7 @@ func (r *Reader) replan(
 		switch {
 		case err != nil:
 			return p, err
-		case slices.ContainsFunc(a.Except.Names, func(name string) bool { _, known := bearers[name]; return !known }):
+		case slices.ContainsFunc(namesOf(a.Except), func(name string) bool { _, known := bearers[name]; return !known }):
 			parts = append(parts, unasked(a.Query, false)) // any author may bear it
 		case !a.HasAuthors():
 			parts = append(parts, r.anyoneBut(a.Query, except, me))
@@ -119,7 +120,7 @@ func canChange(a text.Alternative) bool { return hasNames(a) || a.MentionsMe() }
 
 // hasNames reports whether an alternative's authors can change.
 func hasNames(a text.Alternative) bool {
-	return slices.ContainsFunc(a.Lists(), func(list text.Authors) bool { return list.Me || len(list.Names) > 0 })
+	return slices.ContainsFunc(a.Lists(), func(list text.Authors) bool { return list.Me || len(namesOf(list)) > 0 })
 }
 
 func onlyDeletes(find finder) finder {
@@ -150,57 +151,5 @@ func (p plan) run(ctx context.Context, q quest) finding {
 		// A shard that was covered in one part does not make up for what another lacks.
 		f.shards[i].Covered = f.shards[i].Covered && f.sure()
 	}
-	return f
-}
-
-// bearersOf returns the keys that have each of a search's usernames. Usernames are not unique, and nothing says which bearer is the real one.
-// A name whose shard is missing has no entry, since its list may lack a bearer or have a former one.
-func (r *Reader) bearersOf(ctx context.Context, search text.Search, p *plan) (map[string][]posting.Key, error) {
-	var names []string
-	for _, a := range search {
-		for _, authors := range a.Lists() {
-			names = append(names, authors.Names...)
-		}
-	}
-	slices.Sort(names)
-	names = slices.Compact(names)
-	found := make([]finding, len(names))
-	var work sync.WaitGroup
-	for i, name := range names {
-		work.Go(func() { found[i] = r.findBearers(ctx, name) })
-	}
-	work.Wait()
-
-	bearers := map[string][]posting.Key{}
-	for i, f := range found {
-		p.names, p.sure = append(p.names, f.shards...), p.sure && f.whole()
-		switch {
-		case len(f.results) > api.MaxLimit:
-			return nil, api.Errorf(api.ErrInvalid, "more than %d people are called @%s: find the right one among people, and use from:KEY", api.MaxLimit, names[i])
-		case !f.whole():
-			continue
-		case len(f.results) == 0:
-			p.unborne = append(p.unborne, names[i])
-		}
-		bearers[names[i]] = nil
-		for _, profile := range f.results {
-			bearers[names[i]] = append(bearers[names[i]], profile.Author)
-		}
-	}
-	return bearers, nil
-}
-
-func (r *Reader) findBearers(ctx context.Context, name string) finding {
-	term, q := shard.Username(name), quest{high: shard.Top(), want: api.MaxLimit + 1}
-	matcher, _ := shard.Filter{Mode: shard.Named, Text: name}.Compile() // this mode always compiles
-	p := r.newPool(term.Shard, matcher, q.low, q.high)
-	p.upgrade = r.newestSeen
-	s := r.scanFor(term.Shard, p, q)
-	s.giveUp = r.stuckAt(time.Now())
-	s.lookUpFirstPage(ctx)
-	covered := s.run(ctx)
-	covered.doubtful = !r.addUnlisted(ctx, p, covered.floor) || covered.doubtful
-	f := findingOf(p, covered, q)
-	f.shards = []api.ShardAnswer{shardAnswer(term, covered)}
 	return f
 }

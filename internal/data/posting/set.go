@@ -9,12 +9,14 @@ import (
 const (
 	// MutesLabel names the set of the keys that an author has muted in public.
 	MutesLabel = "has:mutes"
+	// FollowsLabel names the set of the keys that an author follows.
+	FollowsLabel = "has:follows"
 	// UnpackedPrefix begins the label of a record that any of its author's devices may make from a pack.
 	UnpackedPrefix = "has:unpacked-"
 )
 
 // SetLabels name the sets of keys that an author can publish.
-var SetLabels = []string{MutesLabel}
+var SetLabels = []string{MutesLabel, FollowsLabel}
 
 // SetOf returns the label of the set that a post belongs to, or "". A set record has no text and only has: labels,
 // so it is in no shard but its author's.

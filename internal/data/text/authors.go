@@ -16,6 +16,8 @@ type Authors struct {
 	Names []string
 	// Me stands for the identity that searches.
 	Me bool
+	// Following stands for those whom that identity follows.
+	Following bool
 }
 
 // parseAuthorLists returns the lists in a canonical order, without repeats.
@@ -41,10 +43,12 @@ func parseAuthors(values []string) (a Authors, err error) {
 			a.Keys = append(a.Keys, [32]byte(key))
 		} else if author == "me" {
 			a.Me = true
+		} else if author == "following" {
+			a.Following = true
 		} else if name, err := FoldUsername(author); err == nil {
 			a.Names = append(a.Names, name)
 		} else {
-			return a, fmt.Errorf("from: needs me, a @username or a key of 64 hex digits, not %.80q", author)
+			return a, fmt.Errorf("from: needs me, following, a @username or a key of 64 hex digits, not %.80q", author)
 		}
 	}
 	slices.SortFunc(a.Keys, func(x, y [32]byte) int { return bytes.Compare(x[:], y[:]) })
@@ -64,6 +68,9 @@ func (a Authors) String() string {
 	}
 	if a.Me {
 		parts = append(parts, "from:me")
+	}
+	if a.Following {
+		parts = append(parts, "from:following")
 	}
 	return strings.Join(parts, " ")
 }

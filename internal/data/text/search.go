@@ -109,7 +109,7 @@ func checkPieces(pieces []piece, size int) error {
 		}
 	}
 	switch {
-	case authors > MaxAuthors+MaxAuthorNames+1: // and from:me
+	case authors > MaxAuthors+MaxAuthorNames+2: // and from:me and from:following
 		return errTooManyAuthors
 	case size > MaxQueryBytes:
 		return tooLong(size)
