@@ -75,3 +75,11 @@ posts in one claim, would get there. Neither was built: the first must still not
 during the import, and the second needs another form of admission.
 
 **Tests.** `TestAHostileCarrierLosesNoPost`, `TestAMemberCarriesNoPostWithoutAnAdmission`, `TestALongPostLeavesItsDeviceAboutOnceAShard`.
+
+## A carrier's word on dissenters
+
+A writer that follows a hand-over also leaves its post with the replicas that lack that hand-over, since its signers may deny it to readers. With a carrier, we let the carrier do so, and no receipt showed it.
+So a carrier and three replicas could hide a saved post from whole answers, where three replicas alone cannot. A second reader found that in the code, and `TestACarrierAndThreeRedirectorsHideNoSavedPost` shows it.
+
+Asking for five signed redirects would have made one napping replica cost a second try. Now the writer itself sends an offer to each replica that has not signed, and the post to any that lacks the hand-over.
+That is one or two offers for each term that has lanes, after the answer and so outside the wait. We did not measure their bytes.

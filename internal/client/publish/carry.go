@@ -123,8 +123,12 @@ func (w *writing) forRound() (context.Context, context.CancelFunc) {
 	return ctx, cancel
 }
 
-// collect stands in for a write to a replica.
+// collect stands in for a write to a replica. Those that have not signed a redirect are asked by the writer itself,
+// which must leave the record with any that lack the hand-over.
 func (w *writing) collect(ctx context.Context, to quorum.Target) (wire.Reply[wire.Written], error) {
+	if to.Repeat && w.redirected.Load() {
+		return w.ask(ctx, to)
+	}
 	p := w.parcel
 	if !async.Await(ctx, p.back) {
 		return wire.Reply[wire.Written]{}, ctx.Err()
@@ -139,6 +143,9 @@ func (w *writing) collect(ctx context.Context, to quorum.Target) (wire.Reply[wir
 				reply.Set = nil
 			}
 			return reply, nil
+		}
+		if len(p.receipts[i].Handovers) > 0 {
+			return w.offer(ctx, to, false)
 		}
 	}
 	return wire.Reply[wire.Written]{}, errNoReceipt

@@ -110,9 +110,6 @@ func (w *writing) run() hop {
 	round.Linger()
 	w.lingering.Go(func() {
 		defer end()
-		if !h.saved && w.parcel != nil {
-			return // the carrier has seen to those
-		}
 		if !h.saved {
 			leaveWithDissenters(round, h.onward[0])
 			return
