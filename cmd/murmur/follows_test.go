@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/app/localnet"
 )
 
 func TestFollowingByTheCommand(t *testing.T) {
@@ -21,4 +22,16 @@ func TestFollowingByTheCommand(t *testing.T) {
 	here.run(1, "no identity named", "follow", idol, "--as", "fam")
 	here.run(0, "saved: not following", "unfollow", idol, "--as", "fan")
 	here.run(0, "Nothing matches", "search", "from:following", "--as", "fan")
+}
+
+func TestTheJavaScriptModuleFollows(t *testing.T) {
+	t.Parallel()
+	needNode(t)
+	network, err := localnet.Start(t.Context(), localnet.Config{Binary: self, Dir: t.TempDir(), Peers: 5, Rate: "30/1m"})
+	check(t, err)
+	t.Cleanup(network.Close)
+	host := newUser(t, t.TempDir())
+	host.startNode("--client-only", "--join", network.Peers[0].Address(), "--gateway", "127.0.0.1:0")
+	gateway := host.awaitGateway()
+	runInNode(t, "follows.test.mjs", gateway, gateway)
 }

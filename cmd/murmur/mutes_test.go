@@ -56,7 +56,7 @@ func TestAUsernameStandsForAKeyOnlyIfNobodyElseHasIt(t *testing.T) {
 	here.run(0, "No key is muted", "mute", "--as", "namer")
 }
 
-func TestTheJavaScriptModuleChangesLists(t *testing.T) {
+func TestTheJavaScriptModuleChangesAListOfMutes(t *testing.T) {
 	t.Parallel()
 	needNode(t)
 	network, err := localnet.Start(t.Context(), localnet.Config{Binary: self, Dir: t.TempDir(), Peers: 5, Rate: "100/1m"})
@@ -66,5 +66,4 @@ func TestTheJavaScriptModuleChangesLists(t *testing.T) {
 	host.startNode("--client-only", "--join", network.Peers[0].Address(), "--gateway", "127.0.0.1:0")
 	gateway := host.awaitGateway()
 	runInNode(t, "mutes.test.mjs", gateway, gateway)
-	runInNode(t, "follows.test.mjs", gateway, gateway)
 }

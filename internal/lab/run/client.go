@@ -94,7 +94,12 @@ func (c client) lookUp(due time.Duration, request api.Request, key string) histo
 		} else {
 			answer, err = s.Client.People(ctx, request)
 		}
-		entry.Answer = recordAnswer(answer, func(p api.Profile) history.Profile { return history.Profile(p) })
+		entry.Answer = recordAnswer(answer, func(p api.Profile) history.Profile {
+			return history.Profile{
+				Key: p.Key, Username: p.Username, DisplayName: p.DisplayName, Bio: p.Bio, Version: p.Version,
+				Payload: p.Payload, Signed: p.Signed, Signature: p.Signature, Merged: p.Merged,
+			}
+		})
 		return err
 	})
 	entry.Op, entry.Answer.Path = op, c.pathOf(calls)

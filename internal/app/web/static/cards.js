@@ -1,6 +1,7 @@
 // Draws one result.
 import { deletePost } from "./compose.js";
-import { button, element, searchLink, setText } from "./dom.js";
+import { button, count, element, searchLink, setText } from "./dom.js";
+import { followKeyButton, labelFor } from "./follows.js";
 import { ownerOf } from "./identity.js";
 import { isMuteList, labelLine } from "./labels.js";
 import { drawMute, mutable, muteButton } from "./mute.js";
@@ -16,20 +17,25 @@ export const postIn = (query) => query.match(/^post:([\w-]+)$/)?.[1];
 export function postCard(post) {
   const stamp = searchLink(`post:${post.id}`, element("time", { datetime: post.time }), { class: "stamp", title: new Date(post.time).toLocaleString() });
   const extras = { payload: isMuteList(post) ? null : post.payload, below: labelLine(post) };
-  return renewCard(card(post.author, [stamp, muteButton(post.author)], post.text ? linkHashtags(post) : [], extras), post);
+  return renewCard(card(post.author, [stamp, followKeyButton(post.author), muteButton(post.author)], post.text ? linkHashtags(post) : [], extras), post);
 }
 
 export function profileCard(profile) {
-  return renewCard(card(profile.key, [muteButton(profile.key)], profile.bio ? [profile.bio] : [], { isKnown: true, payload: profile.payload }), profile);
+  const extras = { isKnown: true, payload: profile.payload, below: element("p", { class: "vouched" }) };
+  const corner = [followKeyButton(profile.key), muteButton(profile.key)];
+  return renewCard(card(profile.key, corner, profile.bio ? [profile.bio] : [], extras), profile);
 }
 
-/** Draws what can change while the result stays the same: whose it is, whether it is muted, and whether it is of today. */
+/** Draws what can change while the result stays the same: whose it is, whether it is muted or followed, and whether it is of today. */
 export function renewCard(card, result) {
   const stamp = card.querySelector("time");
   if (stamp) {
     const time = new Date(result.time);
     setText(stamp, (time.toDateString() === new Date().toDateString() ? clock : calendar).format(time));
   }
+  const [follow, vouched] = [card.querySelector(".follow-key"), card.querySelector(".vouched")];
+  if (follow) setText(follow, labelFor(card.dataset.author));
+  if (vouched) setText(vouched, result.followed_by ? `Followed by ${count(result.followed_by, "person", "people")} whom you follow` : "");
   if (!result.isMuted) drawAction(card, result);
   return drawMute(card);
 }

@@ -2,6 +2,7 @@
 import { call, explain, hasToken, setToken } from "./api.js";
 import { startCompose } from "./compose.js";
 import { byId, element, repeat, setText } from "./dom.js";
+import { startFollows } from "./follows.js";
 import { loadIdentities } from "./identity.js";
 import { loadMuted } from "./mute.js";
 import { startMuteLists } from "./mutelists.js";
@@ -68,6 +69,7 @@ async function checkPeer() {
   startMuteLists();
   startNetwork();
   startSearch();
+  startFollows();
   startTrending();
 }
 

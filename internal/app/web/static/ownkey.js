@@ -24,14 +24,14 @@ export async function openKeyFile(file) {
 
 export const forgetKey = (key) => secrets.delete(key);
 
-/** write is one of {post}, {delete}, {purge} and {profile}. */
-export async function writeWithKey(key, write) {
+/** write is one of {post}, {delete}, {purge} and {profile}. change is the id of the change of a list that it is part of. */
+export async function writeWithKey(key, write, change) {
   const secret = secrets.get(key);
   if (!secret) throw refusal("this tab no longer has the key; open its file again under Profile");
   for (let overtaken; ; ) {
     const prepared = await call("POST", "/v1/writes/prepare", { body: { key, ...write } }).catch(asHarmless);
     try {
-      return await signAndSubmit(secret, prepared);
+      return await signAndSubmit(secret, { ...prepared, mute_list_change: change });
     } catch (error) {
       // An edit that another has overtaken is made again on top of that.
       if (!error.isOvertaken || prepared.base === undefined || prepared.base === overtaken) throw error;

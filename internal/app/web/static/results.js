@@ -4,6 +4,7 @@ import { call } from "./api.js";
 import { mutedCard, postCard, postIn, profileCard, renewCard } from "./cards.js";
 import { checkEach, dueMs, isDeleted, noteDeleted, noteFound } from "./deleted.js";
 import { arrange, byId, count, keepingPlace, setText } from "./dom.js";
+import { Folds } from "./folding.js";
 import { chosenName } from "./identity.js";
 import { keepFollowing } from "./live.js";
 import { isMuted } from "./mute.js";
@@ -53,6 +54,7 @@ export class Results {
   #held = new Set(); // ids of new posts, kept back while the member reads
   #overgrown = false; // there are more new posts than the list takes
   #cards = new Map(); // by id
+  #folds = new Folds();
   #answer = null; // the latest page
   #suggestions = null; // near queries, once they have come for an empty answer
   #gaps = false; // some page lacked a shard
@@ -192,11 +194,11 @@ export class Results {
     for (const post of results) if (!this.#oldest || !isNewer(post, this.#oldest)) this.#oldest = post;
   }
 
-  /** What from:me or to:me has found for one identity is no part of another's list. */
+  /** What from:me, from:following or to:me has found for one identity is no part of another's list. */
   #followIdentity() {
     if (this.#as === chosenName()) return;
     this.#as = chosenName();
-    if (this.kind !== "posts" || !/(from|to):me\b/i.test(this.query)) return;
+    if (this.kind !== "posts" || !/(from|to):me\b|from:following\b/i.test(this.query)) return;
     this.#startAfresh();
     list.replaceChildren();
     clearAccount();
@@ -349,10 +351,12 @@ export class Results {
     const shown = this.#results.filter((result) => !this.#held.has(idOf(result)));
     const held = this.#results.length - shown.length;
     if (held === 0) this.#held.clear();
-    this.#cards = new Map(shown.map((result) => [idOf(result), this.#cardOf(result)]));
+    const rows = this.kind === "posts" ? this.#folds.fold(shown) : shown;
+    this.#cards = new Map(rows.map((result) => [idOf(result), this.#cardOf(result)]));
     const kind = postIn(this.query) ? "post" : this.kind;
     list.classList.toggle("veiled", this.#isVeiled);
     keepingPlace(list, () => {
+      for (const [id, card] of this.#cards) this.#folds.draw(card, id);
       arrange(list, [...this.#cards.values()], byId("summary"));
       if (this.#failure) showFailure(this.#failure);
       else if (this.#isVeiled) clearAccount();
