@@ -29,6 +29,8 @@ const ownKeys = () => kept("own-keys") ?? [];
 
 export const areIdentitiesKnown = () => answered > 0;
 
+export const peersNames = () => identities.map(({ name }) => name);
+
 export function listOwnKey(key, listed) {
   keep("own-keys", [...ownKeys().filter((other) => other !== key), ...(listed ? [key] : [])]);
   document.dispatchEvent(new Event("redraw"));
@@ -68,7 +70,10 @@ export function unchoose(name) {
 /** Fills a labelled <select> with the identities, and with the chosen one even if it is gone. It is hidden while there has only been one. */
 export function drawChoice(select, chosen) {
   const listed = [...new Set([defaultName, ...all().map(({ name }) => name)])].map(identityNamed);
-  const option = (identity, note = "") => Object.assign(element("option", { value: identity.name }, labelOf(identity), note), { identity });
+  // The style sheet shows a form's remark on a first key while such an option is chosen.
+  const classOf = ({ name, key }) => (name === defaultName && !key && areIdentitiesKnown() ? "unmade" : "");
+  const option = (identity, note = "") =>
+    Object.assign(element("option", { value: identity.name, class: classOf(identity) }, labelOf(identity), note), { identity });
   const sameKey = listed.filter((one) => isSameIdentity(chosen, one));
   const at = listed.indexOf(sameKey.find(({ name }) => name === chosen.name) ?? sameKey[0]);
   select.replaceChildren(...listed.map((one) => option(one)));

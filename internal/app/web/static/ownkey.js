@@ -2,23 +2,22 @@
 import { APIError, asHarmless, call } from "./api.js";
 import { base64Of, bytesOf, hexOf } from "./payload.js";
 
-const maxFileBytes = 4096;
 const secrets = new Map(); // by public key
 
 const refusal = (message) => new APIError({ code: "invalid", message });
 
-/** Reads a PEM file, and returns its public key. */
-export async function openKeyFile(file) {
+/** Takes the text of a PEM file, and returns its public key. @param {string} pem */
+export async function openKeyFile(pem) {
   if (!crypto.subtle) throw refusal("the browser signs only on a page from localhost");
   try {
-    const [, body] = (await file.slice(0, maxFileBytes).text()).match(/-----BEGIN PRIVATE KEY-----([^-]+)-----END/);
+    const [, body] = pem.match(/-----BEGIN PRIVATE KEY-----([^-]+)-----END/);
     const read = (extractable) => crypto.subtle.importKey("pkcs8", bytesOf(body), "Ed25519", extractable, ["sign"]);
     const { x } = await crypto.subtle.exportKey("jwk", await read(true));
     const key = hexOf(bytesOf(x.replaceAll("-", "+").replaceAll("_", "/")));
     secrets.set(key, await read(false));
     return key;
   } catch (error) {
-    throw refusal(error.name === "NotSupportedError" ? "this browser cannot sign with Ed25519" : "that file holds no unencrypted Ed25519 key in PKCS #8");
+    throw refusal(error.name === "NotSupportedError" ? "this browser cannot sign with Ed25519" : "that file holds no unencrypted Ed25519 key in PKCS #8, and no secret that Murmur has saved");
   }
 }
 

@@ -10,9 +10,11 @@ import { fetchProfile, fingerprint } from "./names.js";
 import { openKeyFile } from "./ownkey.js";
 import { payloadFrom, payloadText } from "./payload.js";
 import { loadPending, pendingWrites } from "./outbox.js";
+import { addSecret, offerSaving, secretPrefix, startSecrets } from "./secrets.js";
 import { sendProfile } from "./writes.js";
 
 const retryMs = 2000;
+const maxKeyFileBytes = 4096;
 
 const fields = { username: byId("username"), display_name: byId("display-name"), bio: byId("bio"), payload: byId("profile-payload") };
 let loading = new AbortController();
@@ -33,7 +35,17 @@ export function startProfile() {
     load({ keepsFocus: true });
   });
   byId("profile").addEventListener("submit", save);
-  byId("key-file").addEventListener("change", useKeyFile);
+  byId("key-file").addEventListener("change", ({ target }) => {
+    const [file] = target.files;
+    target.value = ""; // or the same file could not be chosen again
+    if (file) useIdentity(file.slice(0, maxKeyFileBytes).text().then((text) => identityIn(text.trim())));
+  });
+  byId("paste-secret").addEventListener("submit", (event) => {
+    event.preventDefault();
+    useIdentity(addSecret(byId("pasted-secret").value.trim()));
+  });
+  for (const offer of document.querySelectorAll(".first-key button")) offer.addEventListener("click", askForIdentity);
+  startSecrets();
 }
 
 function openProfile() {
@@ -53,14 +65,27 @@ export function editButton(line, identity, change) {
   });
 }
 
-async function useKeyFile({ target }) {
-  const [file] = target.files;
-  target.value = ""; // or the same file could not be chosen again
-  if (!file) return;
+function askForIdentity() {
+  byId("compose-dialog").close();
+  if (!byId("profile-dialog").open) openProfile();
+  byId("key-files").open = true;
+  byId("pasted-secret").focus();
+}
+
+/** Only Murmur's own secrets go to the peer. Any other key stays in the browser. @param {string} text */
+async function identityIn(text) {
+  if (text.startsWith(secretPrefix)) return addSecret(text);
+  const key = await openKeyFile(text);
+  listOwnKey(key, true);
+  return key;
+}
+
+/** @param {Promise<string>} adding gives the identity's name */
+async function useIdentity(adding) {
   try {
-    const key = await openKeyFile(file);
-    listOwnKey(key, true);
-    choose(key);
+    choose(await adding);
+    byId("pasted-secret").value = "";
+    byId("key-files").open = false;
     setText(byId("key-error"), "");
     load();
   } catch (error) {
@@ -148,6 +173,7 @@ function drawIdentity() {
   const identity = identityNamed(chosenName());
   drawChoice(byId("identity"), identity);
   clearLeaving(identity);
+  offerSaving(identity);
   setText(byId("own-key"), aboutKey(identity));
   return identity;
 }
@@ -155,7 +181,7 @@ function drawIdentity() {
 function aboutKey({ name, key }) {
   if (key) return `Anyone can take any username, so people know you by your fingerprint: ${fingerprint(key)}`;
   if (name !== defaultName) return "Your peer has not listed this identity.";
-  return areIdentitiesKnown() ? "Your key is made when you first post or save a profile." : "Your peer has not said yet which keys it holds.";
+  return areIdentitiesKnown() ? "" : "Your peer has not said yet which keys it holds.";
 }
 
 /** Sending only what changed keeps what another tab or device has changed meanwhile. */
