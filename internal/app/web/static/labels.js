@@ -6,7 +6,7 @@ import { followButton } from "./mutelists.js";
 /** @typedef {{id: string, author: string, text: string, labels?: string[]}} Post */
 
 /** @param {{labels?: string[]}} post @param {string} name @returns {string | undefined} */
-const labelValue = ({ labels = [] }, name) => labels.find((label) => label.startsWith(`${name}:`))?.slice(name.length + 1);
+export const labelValue = ({ labels = [] }, name) => labels.find((label) => label.startsWith(`${name}:`))?.slice(name.length + 1);
 
 /** @param {Post} post */
 export const isMuteList = ({ text, labels = [] }) => !text && labels.includes("has:mutes");
@@ -25,13 +25,11 @@ export function labelLine(post) {
   if (isMuteList(post) && post.labels?.includes("has:withdrawn")) return element("p", { class: "below" }, "Withdrew a public list of muted keys.");
   if (isMuteList(post)) return element("p", { class: "below" }, "Part of a public list of muted keys.", followButton(post.author));
   const link = (name, query, label) => labelValue(post, name) && searchLink(query + labelValue(post, name), label, { class: name });
-  const kind = labelValue(post, "has");
+  const [kind, root] = [labelValue(post, "has"), threadOf(post)];
   return element("p", { class: "below" },
     !post.text && element("span", {}, kind ? `No text; has ${kind}.` : "No text."),
     button("Reply", () => replyTo(post.text, replyLabels(post)), { class: "plain answer" }),
-    searchLink(`reply:${post.id}`, "Replies", { class: "replies" }),
+    searchLink(root && root !== post.id ? `thread:${root}/${post.id}` : `thread:${post.id}`, "Thread", { class: "root" }),
     link("reply", "post:", "In reply to"),
-    threadOf(post) && searchLink(`root:${threadOf(post)} OR reply:${threadOf(post)}`, "Thread", { class: "root" }),
-    labelValue(post, "root") !== labelValue(post, "reply") && link("root", "post:", "First post"),
     link("quote", "post:", "Quoted post"));
 }
