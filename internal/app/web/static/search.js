@@ -3,6 +3,7 @@ import { clearAccount } from "./account.js";
 import { byId, repeat } from "./dom.js";
 import { renewEveryMs, renewNamesInView } from "./names.js";
 import { Results } from "./results.js";
+import { Thread, threadIn } from "./thread.js";
 
 const typingPauseMs = 200;
 const checkEveryMs = 1000;
@@ -102,7 +103,7 @@ function search(visited) {
   byId("live-switch").hidden = kind !== "posts";
   byId("tips").hidden = query !== "";
   byId("more").hidden = byId("newer").hidden = true;
-  current = visited ?? (query ? new Results(kind, query) : null);
+  current = visited ?? (query ? new (kind === "posts" && threadIn(query) ? Thread : Results)(kind, query) : null);
   visits.delete(visit);
   visits.set(visit, current);
   if (visits.size > maxVisits) visits.delete(visits.keys().next().value);
