@@ -104,7 +104,7 @@ func TestASuggestionGoesWithItsLastResult(t *testing.T) {
 func TestAFirstPostLeadsToItsThread(t *testing.T) {
 	_, page := withTwoPosts(t)
 	page.counts("#results li", 2)
-	page.want(`document.querySelector('#results a[href="#posts=root%3Afirst+OR+reply%3Afirst"]')`)
+	page.want(`document.querySelector('#results a[href="#posts=thread%3Afirst"]')`)
 }
 
 func TestTheDialogOfAReplyFitsAPhone(t *testing.T) {

@@ -38,13 +38,12 @@ func TestASocialAppOnRealPeers(t *testing.T) {
 		ana.click("#publish")
 		ana.sees("#activity .badge", "saved")
 		ana.click("#results .root")
-		ana.sees("#results li:first-child", "Thank you")
-		ana.counts("#results li", 2)
+		ana.showsTree("0 Is the #causeway open?", "1 The #causeway is under water", "2 Thank you")
 		ana.picture("thread")
-		ana.click("#results li:last-child .reply")
+		ana.fill("#query", "under water to:me")
+		ana.counts("#results li", 1)
+		ana.click("#results .reply")
 		ana.sees("#results .text", "Is the #causeway open?")
-		ana.click("#results .replies")
-		ana.sees("#results .text", "under water")
 		ana.counts("#results li", 1)
 		ana.fill("#query", "causeways")
 		ana.sees("#suggestions a", "causeway")
@@ -65,8 +64,7 @@ func TestASocialAppOnRealPeers(t *testing.T) {
 		bob.fill("#query", "sluice news")
 		bob.sees("#results .text", "Sluice news")
 		bob.click("#results .root")
-		bob.sees("#results li:first-child", "The lower one")
-		bob.counts("#results li", 2)
+		bob.showsTree("0 Sluice news", "1 Which gate?", "2 The lower one")
 		bob.post("Ask @LockKeeper or @nobody_at_all")
 		bob.sees("#activity", "Could not look up @nobody_at_all")
 
@@ -74,6 +72,8 @@ func TestASocialAppOnRealPeers(t *testing.T) {
 		keeper.fill("#query", "to:me")
 		keeper.sees("#results", "Ask @LockKeeper")
 	})
+
+	t.Run("a thread with deletes", func(t *testing.T) { readAThreadWithDeletes(t, at(t, 6), network.Peers[7].Client()) })
 
 	t.Run("a list of mutes", func(t *testing.T) {
 		publish(t, network.Peers[1], "cheap sandbags")
