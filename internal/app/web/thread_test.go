@@ -25,7 +25,8 @@ func (p *tab) showsTree(rows ...string) {
 func readAThreadWithDeletes(t *testing.T, page *tab, author api.Peer) {
 	first := must(author.Publish(t.Context(), api.Draft{Text: "Who has a ladder?"})).ID
 	reply := func(parent, text string) string {
-		return must(author.Publish(t.Context(), api.Draft{Text: text, Labels: []string{"reply:" + parent, "root:" + first}})).ID
+		draft := api.Draft{Text: text, Labels: []string{"reply:" + parent, "root:" + first}}
+		return must(author.Publish(t.Context(), draft)).ID
 	}
 	mine := reply(first, "I do")
 	long := reply(mine, "How long is it?")
@@ -77,8 +78,9 @@ func replyOf(name, parent any) api.Post {
 // scriptThread serves a thread with these replies, and has one post that is no part of it.
 func scriptThread(replies api.Answer[api.Post]) *threadPeer {
 	first, other := threadID("first"), threadID("other")
+	query := "root:" + first + " OR reply:" + first
 	return &threadPeer{
-		scriptedPeer: &scriptedPeer{answers: map[string]api.Answer[api.Post]{"root:" + first + " OR reply:" + first: replies}},
+		scriptedPeer: &scriptedPeer{answers: map[string]api.Answer[api.Post]{query: replies}},
 		posts: map[string]api.Post{
 			first: {ID: first, Author: stranger, Text: "first"},
 			other: {ID: other, Author: stranger, Text: "other"},
@@ -113,7 +115,8 @@ func TestMadeUpParentsCostAThreadFewLookups(t *testing.T) {
 }
 
 func TestAThreadSaysThatItIsPartialAndMends(t *testing.T) {
-	peer := scriptThread(api.Answer[api.Post]{Partial: true, Shards: []api.ShardAnswer{{Term: "root", State: api.Missing}}})
+	missing := []api.ShardAnswer{{Term: "root", State: api.Missing}}
+	peer := scriptThread(api.Answer[api.Post]{Partial: true, Shards: missing})
 	page := openThread(t, peer)
 	page.sees("#summary", "Partial: 1 post")
 	for query := range peer.answers {
