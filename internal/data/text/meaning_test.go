@@ -117,7 +117,7 @@ func TestGroups(t *testing.T) {
 		"1,200 example.org/@1,-a":                  "1,200 example.org/@1,-a",
 		"music NOT (rock & roll)":                  "(music -rock) OR (music -roll)",
 		"storm -(&) () AND !":                      "storm",
-		"(storm)OR(flood)NOT(drill)":               "(storm -drill) OR (flood -drill)",
+		"(storm)OR(flood)NOT(drill)":               "(storm OR flood) -drill",
 		"(from:me) AND OR wildfire":                "or wildfire from:me",
 		"(.NET)":                                   ".net",
 		"(s)he OR (re)start":                       "((s)he) OR ((re)start)",

@@ -18,9 +18,10 @@ func manyAuthors(n int, joint string) string {
 func TestOperators(t *testing.T) {
 	for typed, want := range map[string]string{
 		"Flood OR earthquake":                    "(flood) OR (earthquake)",
-		"japan flood OR quake -drill":            "(japan flood -drill) OR (japan quake -drill)",
+		"japan flood OR quake -drill":            "japan (flood OR quake) -drill",
 		`(power cut) OR “black out`:              `(power cut) OR ("black out")`,
-		"（a OR b）(c OR(d))":                      "(a c) OR (a d) OR (b c) OR (b d)",
+		"（a OR b）(c OR(d))":                      "(a OR b) (c OR d)",
+		"(#a OR b) (c OR #d)":                    "(#a c) OR (#a #d) OR (b c) OR (b #d)",
 		"(f(x) OR g":                             "(f(x)) OR (g)",
 		"a OR a":                                 "a",
 		"cats AND dogs":                          "cats dogs",
@@ -40,7 +41,7 @@ func TestOperators(t *testing.T) {
 		"From:@Ana a from:li from:ana":           "a from:@ana from:@li",
 		"a from:@me OR from:me":                  "a from:@me from:me",
 		"from:ana OR a":                          "(from:@ana) OR (a)",
-		"a OR b from:ana from:li":                "(a from:@ana from:@li) OR (b from:@ana from:@li)",
+		"a OR b from:ana from:li":                "(a OR b) from:@ana from:@li",
 		manyAuthors(MaxAuthors, " OR ") + " a":   "a " + manyAuthors(MaxAuthors, " "),
 	} {
 		if got, err := ParseSearch(typed); err != nil || got.String() != want {
@@ -63,7 +64,7 @@ func TestSearchErrors(t *testing.T) {
 		"from:":                              "from: needs me",
 		"from:" + someKey[1:]:                "64 hex digits",
 		"a\xff":                              "not valid UTF-8",
-		strings.Repeat("(a OR b) ", 5):       "too many ways",
+		strings.Repeat("(a OR #b) ", 5):      "too many ways",
 		manyAuthors(MaxAuthors+1, " "):       "too many authors",
 		strings.Repeat("(", 50_000) + " OR ": "too long",
 	} {
@@ -105,7 +106,7 @@ func FuzzSearch(f *testing.F) {
 }
 
 func TestAuthorsCountOnceHoweverManyAlternativesShareThem(t *testing.T) {
-	words := strings.Join(strings.Split("abcdefghijklmnop", ""), " OR ")
+	words := "#" + strings.Join(strings.Split("abcdefghijklmnop", ""), " OR #")
 	search, err := ParseSearch("(" + manyAuthors(MaxAuthors, " ") + " from:@ana from:@bob) AND (" + words + ")")
 	if err != nil || len(search) != MaxAlternatives {
 		t.Errorf("%d alternatives: %v", len(search), err)
