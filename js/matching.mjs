@@ -96,6 +96,26 @@ export function matcher(query, me) {
 }
 
 /**
+ * Reports whether a query is the typed one, but for some words that have become "(word OR its OR forms)".
+ * The module has no stemmer. It takes for a form whatever begins as the word does, and is about as long.
+ * @type {(loose: unknown, typed: string) => boolean}
+ */
+export function isLoosening(loose, typed) {
+  if (typeof loose !== "string") return false;
+  /** @type {(word: string) => (form: string) => boolean} */
+  const isFormOf = (word) => (form) =>
+    form.length <= word.length + 8 && fold(form).startsWith(fold(word).slice(0, Math.max(2, word.length - 6)));
+  let rest = loose;
+  for (const part of typed.split(/([\p{L}\p{M}]+)/u)) {
+    const [group, word, forms] = rest.match(/^\(([\p{L}\p{M}]+) OR ([\p{L}\p{M}]+(?: OR [\p{L}\p{M}]+)*)\)/u) ?? [];
+    if (group && word === part && forms.split(" OR ").every(isFormOf(word))) rest = rest.slice(group.length);
+    else if (rest.startsWith(part)) rest = rest.slice(part.length);
+    else return false;
+  }
+  return rest === "";
+}
+
+/**
  * A name without its spaces and punctuation.
  * @type {(name: string) => string}
  */

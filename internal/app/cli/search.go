@@ -38,12 +38,15 @@ Quote the whole query to keep #, " and - from the shell and from the flags.`,
 		Example: `  murmur search storm ferry
   murmur search '#storm -ferry since:2026-01-01'
   murmur search 'flood OR earthquake from:@ana from:me'
+  murmur search --loose ferry cancel
   murmur search --follow '#storm'`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	page := pageFlags(cmd)
 	follow := cmd.Flags().BoolP("follow", "f", false, "go on printing new matches until interrupted")
 	events := cmd.Flags().Bool("events", false, "with --follow --json, print deletes and gaps too, each line an event")
+	loose := cmd.Flags().Bool("loose", false, "also find the words' other forms, such as ferries for ferry")
+	language := cmd.Flags().String("language", "", "with --loose, the `tag` of the words' language, such as de")
 	cmd.MarkFlagsMutuallyExclusive("follow", "cursor")
 	cmd.MarkFlagsMutuallyExclusive("follow", "limit")
 	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
@@ -64,6 +67,7 @@ Quote the whole query to keep #, " and - from the shell and from the flags.`,
 		if *events && (!*follow || !s.json) {
 			return api.Errorf(api.ErrInvalid, "--events goes with --follow and --json")
 		}
+		request.Loose, request.Language = *loose, *language
 		if *follow {
 			return s.follow(ctx, me, request, *events, names)
 		}
@@ -148,6 +152,9 @@ func showAnswer[T any](s *session, answer api.Answer[T], printResults func([]T))
 	})
 	err := s.show(answer, func() {
 		printResults(answer.Results)
+		if answer.Query != "" {
+			fmt.Fprintf(s.notes, "Searched for: %s\n", text.Printable(answer.Query))
+		}
 		if len(answer.Muted) > 0 {
 			fmt.Fprintf(s.notes, "Left out because you have muted them: %s.\n", text.Printable(strings.Join(answer.Muted, ", ")))
 		} else if len(answer.Results) == 0 && !answer.Partial {

@@ -76,7 +76,7 @@ func (g *grouper) join(a, b choice, either bool) (joined choice) {
 	case either:
 		joined = a.or(b)
 	default:
-		joined = a.and(b)
+		joined = a.asOneClause().and(b.asOneClause())
 	}
 	if len(joined) > MaxAlternatives {
 		g.tooMany, joined = true, joined[:1]

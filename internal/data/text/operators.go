@@ -14,6 +14,8 @@ type piece struct {
 	typed string
 	// minus says that a minus sign came before it, and bracket that it opens or closes a group.
 	minus, bracket bool
+	// after is the number of the search's bytes that follow a word.
+	after int
 }
 
 func (p piece) is(operator string) bool { return !p.minus && !p.bracket && p.typed == operator }
@@ -98,7 +100,8 @@ func (c *cutter) all() (pieces []piece) {
 			c.take(`"`)
 			pieces = append(pieces, piece{typed: `"` + phrase + `"`, minus: minus})
 		default:
-			pieces = append(pieces, piece{typed: c.word(), minus: minus})
+			word := c.word()
+			pieces = append(pieces, piece{typed: word, minus: minus, after: len(c.rest)})
 		}
 	}
 	return pieces

@@ -168,6 +168,9 @@ func (q *Query) add(c clause) error {
 		}
 		return q.addFilter(name, value)
 	}
+	if list, found := strings.CutPrefix(c.body, anyOf); found && !c.quoted && !c.negated {
+		return q.requireAny(list)
+	}
 	c.body = untie(c)
 	if _, misread := asLabel(c.body); misread {
 		c.quoted = true // or it could come first in the canonical form
@@ -187,14 +190,15 @@ func (q *Query) add(c clause) error {
 		parts = p.split()
 	}
 	for _, part := range parts {
-		q.require(part.bareLink())
+		part = part.bareLink()
+		q.require(part, part.findChoices())
 	}
 	return nil
 }
 
-func (q *Query) require(p pattern) {
+func (q *Query) require(p pattern, choices []respelling) {
 	q.typed = p.addTerms(q.typed)
-	p.choices = p.findChoices()
+	p.choices = choices
 	q.required = append(q.required, p)
 	q.terms = p.addTerms(q.terms)
 	for _, c := range p.choices {

@@ -185,7 +185,7 @@ func (a Alternative) canonical() string {
 		lists[i] = authors.String()
 	}
 	except := strings.ReplaceAll(a.Except.String(), "from:", "-from:")
-	return strings.TrimSpace(strings.TrimSpace(query.String()+" "+except) + " " + strings.Join(lists, " AND "))
+	return strings.TrimSpace(strings.TrimSpace(query.asTyped()+" "+except) + " " + strings.Join(lists, " AND "))
 }
 
 var (

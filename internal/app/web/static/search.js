@@ -18,6 +18,7 @@ const visits = new Map(); // the results of this tab's latest history entries, b
 let current = null;
 let aside = null; // the results from before the switch between posts and people
 let typing = 0;
+let exact = null; // the query whose words the member wants only as typed
 let startedWithAt = false;
 let kindBeforeAt = "posts";
 let today = new Date().toDateString();
@@ -79,6 +80,7 @@ function searchFromAddress() {
   const kind = address.has("people") ? "people" : "posts";
   form.elements.kind.value = kind;
   input.value = address.get(kind) ?? "";
+  exact = address.has("exact") ? input.value.trim() : null;
   startedWithAt = input.value.startsWith("@");
   kindBeforeAt = startedWithAt ? "posts" : kind;
   document.querySelector("dialog[open]")?.close();
@@ -97,12 +99,14 @@ function search(visited) {
   const kind = form.elements.kind.value;
   const query = input.value.trim();
   const visit = history.state ?? Math.random();
-  history.replaceState(visit, "", query ? `#${new URLSearchParams({ [kind]: query })}` : location.pathname);
+  const isExact = query === exact;
+  const address = new URLSearchParams({ [kind]: query, ...(isExact && { exact: true }) });
+  history.replaceState(visit, "", query ? `#${address}` : location.pathname);
   input.placeholder = hints[kind];
   byId("live-switch").hidden = kind !== "posts";
   byId("tips").hidden = query !== "";
   byId("more").hidden = byId("newer").hidden = true;
-  current = visited ?? (query ? new Results(kind, query) : null);
+  current = visited ?? (query ? new Results(kind, query, isExact) : null);
   visits.delete(visit);
   visits.set(visit, current);
   if (visits.size > maxVisits) visits.delete(visits.keys().next().value);

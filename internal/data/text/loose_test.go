@@ -1,0 +1,88 @@
+package text
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestALooseSearchFindsOtherForms(t *testing.T) {
+	for _, c := range []struct{ tag, typed, finds, misses string }{
+		{"", "movies", "movie movies", "move moving"},
+		{"", "Ferry", "ferries ferried", "ferret"},
+		{"", "running", "run runs", "rune runner"},
+		{"", "hoping", "hope hopes hoped", "hop hopping"},
+		{"", "cancel", "cancelled canceled cancelling", "cancer"},
+		{"", "meeting", "meetings meet", "meat"},
+		{"", "news", "news", "new"},
+		{"", "кошки", "кошка кошку", "кошелек"},
+		{"", "Häuser", "Haus Häusern", "Hausarzt"},
+		{"", "canción", "canciones", "cancha"},
+		{"", "معلم", "معلمون المعلمين", "علم"},
+		{"de-AT", "Hund", "Hunde Hunden", "hundert"},
+		{"de", "movies", "movie", "move"},
+		{"es", "gato", "gatos gata", "gatillo"},
+		{"pt-BR", "informação", "informações", "informal"},
+		{"fr", "chevaux", "cheval", "cheveux"},
+		{"it", "gatti", "gatto", "gattopardo"},
+		{"nl", "boek", "boeken", "boer"},
+		{"sv", "hundar", "hund hunden", "hundrade"},
+		{"da", "hunde", "hund", "hundrede"},
+		{"nb", "hunder", "hund", "hundre"},
+		{"fi", "talo", "talot talossa", "talvi"},
+		{"hu", "könyvek", "könyv", "könyvtár"},
+		{"ro", "copil", "copilul", "copie"},
+		{"tr", "kitaplar", "kitap", "kit"},
+		{"ta", "மரம்", "மரத்தில்", "மரபு"},
+		{"ga", "ceannaimid", "ceannadh", "ceannaire"},
+		{"no such language", "cats", "cat", "cater"},
+	} {
+		loose := Loosen(c.typed, c.tag)
+		search, err := ParseSearch(loose)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for words, want := range map[string]bool{c.finds: true, c.misses: false} {
+			for word := range strings.FieldsSeq(words) {
+				if finds(search, word, 1) != want {
+					t.Errorf("%q finds %q: %v", loose, word, !want)
+				}
+			}
+		}
+	}
+}
+
+func TestOnlyPlainWordsThatAreAskedForAreLoosened(t *testing.T) {
+	const cats = "(cats OR cat OR catting OR catted)"
+	for typed, want := range map[string]string{
+		`the  cats "dogs" #dogs @dogs -dogs from:dogs`: `the  ` + cats + ` "dogs" #dogs @dogs -dogs from:dogs`,
+		"a NOT dogs -(dogs (dogs)) AND cats":           "a NOT dogs -(dogs (dogs)) AND " + cats,
+		"(cats) OR 12":                                 "(" + cats + ") OR 12",
+		"boek lang:nl":                                 "(boek OR boeks OR boeken OR boeke) lang:nl",
+		"cats site:x":                                  "cats site:x",
+	} {
+		if got := Loosen(typed, ""); got != want {
+			t.Errorf("%q became %q", typed, got)
+		}
+	}
+}
+
+func TestALongLooseSearchKeepsTheLikeliestFormsAndStaysOneQuery(t *testing.T) {
+	words := "storm ferry harbour island captain wave passenger morning delay ticket cabin engine anchor rope sailor deck"
+	search, err := ParseSearch(Loosen(words, ""))
+	post := strings.NewReplacer("storm", "storms", "deck", "decks").Replace(words)
+	if err != nil || len(search) != 1 || !finds(search, post, 1) || finds(search, "storms decks", 1) {
+		t.Errorf("%v, %v", search, err)
+	}
+}
+
+func FuzzALooseSearchFindsWhatTheExactOneDoes(f *testing.F) {
+	f.Add("(cats OR dogs) NOT (birds fish) isnt,-x", "de", "dogs isn't birds")
+	f.Add("مطار ǅungle İller", "tr", "المطار džungle iller")
+	f.Fuzz(func(t *testing.T, typed, tag, post string) {
+		exact, err := ParseSearch(typed)
+		loose, looseErr := ParseSearch(Loosen(typed, tag))
+		if (err == nil) != (looseErr == nil) || finds(exact, post, 1) && !finds(loose, post, 1) {
+			t.Errorf("%q became %q: %v, %v", typed, Loosen(typed, tag), err, looseErr)
+		}
+	})
+}
