@@ -1,6 +1,6 @@
 // A client for a Murmur gateway, which it does not trust: it checks what it is shown, and what it is asked to sign.
 // It needs Web Crypto with Ed25519, and nothing else. docs/build/gateway.md shows its use.
-import { matcher, mayBeNamed } from "./matching.mjs";
+import { isLoosening, matcher, mayBeNamed } from "./matching.mjs";
 import {
   base64Of,
   bytesOf,
@@ -209,14 +209,17 @@ export class Gateway {
 
   /**
    * Finds posts, newest first. With suggest, an empty answer waits for its suggestions.
-   * @type {(query: string, page?: Page & {suggest?: boolean}) => Promise<Answer<Post> & {suggestions: string[]}>}
+   * With loose it also finds the words' other forms, and the answer's query says which.
+   * @type {(query: string, page?: Page & {suggest?: boolean, loose?: boolean, language?: string})
+   *   => Promise<Answer<Post> & {query: string, suggestions: string[]}>}
    */
   search = async (query, page) => {
     const answer = await this.#get("/v1/search", { q: query, as: this.key, ...page });
-    const [posts, matches] = [await this.#posts(answer.results), matcher(query, this.key)];
+    const ran = page?.loose && isLoosening(answer.query, query) ? answer.query : query;
+    const [posts, matches] = [await this.#posts(answer.results), matcher(ran, this.key)];
     const bearers = await this.#bearersFor(posts, matches);
     const checked = sifted(answer, posts, (post) => matches(post, bearers));
-    return { ...checked, suggestions: answer.suggestions ?? [] };
+    return { ...checked, query: ran, suggestions: answer.suggestions ?? [] };
   };
 
   /**

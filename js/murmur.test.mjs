@@ -52,6 +52,17 @@ test("posts are found by their words, labels, authors and ids", async () => {
   assert.deepEqual((await bob.post(question)).results, [post]);
 });
 
+test("a loose search finds other forms, and a gateway cannot pass off other words as those", async () => {
+  const typed = `from:${ann.key} comes`;
+  const { query, results } = await bob.search(typed, { loose: true });
+  assert.deepEqual([query.includes("(comes OR come"), results.map(({ id }) => id)], [true, [question]]);
+  const { isLoosening } = await import("./matching.mjs");
+  assert.ok(isLoosening("((cats OR cat) OR dog) -x", "(cats OR dog) -x"));
+  for (const ran of ["(cats OR spam) -x", "(cats OR cat)", "(cats OR cat) -x OR spam", null]) {
+    assert.ok(!isLoosening(ran, "cats -x"));
+  }
+});
+
 test("suggestions and busy hashtags are passed on", async () => {
   const query = `from:${ann.key} comes`;
   const suggestions = await ann.suggestions(query);

@@ -177,6 +177,8 @@ paths:
       parameters:
         - {name: patient, in: query, description: Lets the search take over 2 s on a slow link., schema: {type: boolean, default: false}}
         - {name: suggest, in: query, description: Makes an empty answer wait for suggestions., schema: {type: boolean, default: false}}
+        - $ref: "#/components/parameters/loose"
+        - $ref: "#/components/parameters/language"
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/me"
         - $ref: "#/components/parameters/unmuted"
@@ -246,6 +248,8 @@ paths:
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/me"
         - $ref: "#/components/parameters/unmuted"
+        - $ref: "#/components/parameters/loose"
+        - $ref: "#/components/parameters/language"
         - {name: resume, in: query, description: "The last `since` of a stream to carry on.", schema: {type: string, format: date-time}}
       responses:
         "200":
@@ -650,6 +654,8 @@ components:
     token: {type: http, scheme: bearer, description: "The content of api-token in the peer's folder, which is new at each start. For /metrics, that of metrics-token also does."}
 
   parameters:
+    loose: {name: loose, in: query, description: "Also finds the words' other forms.", schema: {type: boolean, default: false}}
+    language: {name: language, in: query, description: "The language of a loose query, as a tag such as pt-BR.", schema: {type: string}}
     q: {name: q, in: query, required: true, schema: {type: string}}
     me: {name: as, in: query, description: "Whose mutes are meant, and whom `from:me` and `to:me` stand for: a local identity, or a key.", schema: {type: string, default: default}}
     unmuted: {name: unmuted, in: query, description: Leaves nobody out for being muted., schema: {type: boolean, default: false}}
@@ -948,6 +954,7 @@ components:
         - {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/Post"}}}}
         - type: object
           properties:
+            query: {type: string, description: "With loose=true, the exact query that ran."}
             suggestions: {type: array, items: {type: string}, description: "In an empty answer with suggest=true, near queries that have results."}
 
     TrendAnswer:

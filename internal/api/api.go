@@ -212,6 +212,10 @@ type Request struct {
 	Unmuted bool
 	// Suggest is for Search alone. If nothing matches, the answer waits for its Suggestions.
 	Suggest bool
+	// Loose, for Search and Watch, also finds the other forms of the query's words.
+	Loose bool
+	// Language is that of a Loose query, as a tag such as "pt-BR". English needs none.
+	Language string
 	// Patient is for Search alone. It lets that take over 2 s on a link that is too slow or thin for an answer by then.
 	Patient bool
 	// Resume is for Watch alone. It carries on a stream that has ended, and is the Since of its last EventCurrent.
@@ -225,7 +229,9 @@ func (r Request) CallsForSuggestions(answer Answer[Post]) bool {
 
 // Answer is one page of verified results, with an account of who answered.
 type Answer[T any] struct {
-	Results []T `json:"results"`
+	// Query is the exact query that a Loose search ran. Every result matches it.
+	Query   string `json:"query,omitempty"`
+	Results []T    `json:"results"`
 	// Partial means that the page may lack a result: a shard is missing or has lost posts, or time ran out.
 	Partial bool `json:"partial"`
 	// Lost means that it is partial only for a shard's GapLost, so that asking again will not help.

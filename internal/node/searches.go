@@ -9,6 +9,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/client/search"
 	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/text"
 )
 
 // Search returns a page of the posts that match a query, newest first.
@@ -39,6 +40,9 @@ func (n *Node) Trending(ctx context.Context, request api.Request) (api.Answer[ap
 
 // Watch yields the newest matches, oldest first, and then what happens to those and to newer ones, until ctx ends.
 func (n *Node) Watch(ctx context.Context, request api.Request) iter.Seq2[api.Event, error] {
+	if request.Loose {
+		request.Query = text.Loosen(request.Query, request.Language)
+	}
 	return n.reader.Watch(ctx, request, n.me(request))
 }
 

@@ -151,7 +151,7 @@ func (c *Client) SetProfile(ctx context.Context, draft api.ProfileDraft) (api.Pr
 
 // Search implements api.Peer.
 func (c *Client) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
-	query := pageQuery(request)
+	query := pageQuery(request) + looseQuery(request)
 	if request.Suggest {
 		query += "&suggest=true"
 	}
@@ -261,6 +261,13 @@ func pageQuery(request api.Request) string {
 		values.Set("unmuted", "true")
 	}
 	return values.Encode()
+}
+
+func looseQuery(request api.Request) string {
+	if !request.Loose {
+		return ""
+	}
+	return "&loose=true&language=" + url.QueryEscape(request.Language)
 }
 
 // checkUTF8 refuses text that encoding/json would silently alter.

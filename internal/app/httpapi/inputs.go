@@ -22,10 +22,12 @@ type inputs struct {
 
 // routeInputs leaves out the routes that take nothing.
 var routeInputs = map[string]inputs{
-	"GET /v1/search":          {parameters: []string{"q", "limit", "cursor", "as", "unmuted", "suggest", "patient"}},
+	"GET /v1/search": {parameters: []string{
+		"q", "limit", "cursor", "as", "unmuted", "suggest", "patient", "loose", "language",
+	}},
 	"GET /v1/suggestions":     {parameters: []string{"q", "as", "unmuted"}},
 	"GET /v1/trending":        {parameters: []string{"limit", "as", "unmuted"}},
-	liveRoute:                 {parameters: []string{"q", "as", "unmuted", "resume"}},
+	liveRoute:                 {parameters: []string{"q", "as", "unmuted", "resume", "loose", "language"}},
 	"GET /v1/people":          {parameters: []string{"q", "limit", "cursor", "as", "unmuted"}},
 	exportRoute:               {parameters: []string{"as"}},
 	"DELETE /v1/posts/{id}":   {parameters: []string{"as"}},

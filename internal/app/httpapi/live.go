@@ -115,7 +115,7 @@ func (c *Client) Follow(ctx context.Context, query string) iter.Seq2[api.Post, e
 // Watch implements api.Peer. If the peer goes away, the last thing yielded is an ErrUnreachable.
 func (c *Client) Watch(ctx context.Context, request api.Request) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
-		query := pageQuery(api.Request{Query: request.Query, As: request.As, Unmuted: request.Unmuted})
+		query := pageQuery(api.Request{Query: request.Query, As: request.As, Unmuted: request.Unmuted}) + looseQuery(request)
 		if request.Resume != nil {
 			query += "&resume=" + url.QueryEscape(request.Resume.Format(time.RFC3339Nano))
 		}

@@ -113,13 +113,16 @@ func readPageRequest(r *http.Request) (api.Request, error) {
 		return api.Request{}, err
 	}
 	request := api.Request{Query: values.Get("q"), Cursor: values.Get("cursor"), As: values.Get("as")}
+	request.Language = values.Get("language")
 	if limit := values.Get("limit"); limit != "" {
 		request.Limit, err = strconv.Atoi(limit)
 		if err != nil || request.Limit < 1 || request.Limit > api.MaxLimit {
 			return api.Request{}, api.Errorf(api.ErrInvalid, "limit must be a number from 1 to %d", api.MaxLimit)
 		}
 	}
-	flags := map[string]*bool{"unmuted": &request.Unmuted, "suggest": &request.Suggest, "patient": &request.Patient}
+	flags := map[string]*bool{
+		"unmuted": &request.Unmuted, "suggest": &request.Suggest, "patient": &request.Patient, "loose": &request.Loose,
+	}
 	for name, flag := range flags {
 		if !values.Has(name) {
 			continue

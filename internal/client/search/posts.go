@@ -51,6 +51,10 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 	if err != nil {
 		return answer, err
 	}
+	if request.Loose {
+		request.Query = text.Loosen(request.Query, request.Language)
+		answer.Query = request.Query
+	}
 	search, err := parseSearch(request.Query)
 	if err != nil {
 		return answer, err

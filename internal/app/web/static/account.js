@@ -1,6 +1,7 @@
 // Says what an answer is worth: whether it is whole, and which shards gave it.
 import { explain } from "./api.js";
 import { byId, count, element, searchLink, setText } from "./dom.js";
+import { sayForms } from "./loose.js";
 import { isAnyoneMuted, isMuted, mutable, muteButton } from "./mute.js";
 import { nameLabel } from "./names.js";
 
@@ -36,6 +37,7 @@ export function clearAccount() {
   nameMuted([]);
   suggest([]);
   offerList("");
+  sayForms("");
   drawShards([]);
 }
 
@@ -45,6 +47,7 @@ export function showFailure(error) {
   else say("bad", `Could not ask: ${error.message}.`);
   nameMuted([]);
   suggest([]);
+  sayForms("");
 }
 
 /** shown counts the results of every page so far, gaps says that some page lacked a shard, and isHolding that new posts are kept back. */
@@ -54,6 +57,7 @@ export function summarize({ kind, query, shown, answer, suggestions, gaps, isHol
   const isAll = answer.next === null && !isHolding;
   nameMuted(shown === 0 && kind === "posts" ? mutedAuthors : []);
   suggest((shown === 0 && suggestions) || []);
+  sayForms(query, answer.query);
   offerList(kind === "posts" && /^from:\S+$/.test(query) ? query : "");
   const results = kind === "people" ? count(shown, "person", "people") : count(shown, "post");
   const took = `${Math.max(1, Math.round(answer.took_ms))} ms`;

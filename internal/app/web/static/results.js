@@ -6,6 +6,7 @@ import { checkEach, dueMs, isDeleted, noteDeleted, noteFound } from "./deleted.j
 import { arrange, byId, count, keepingPlace, setText } from "./dom.js";
 import { chosenName } from "./identity.js";
 import { keepFollowing } from "./live.js";
+import { loosely } from "./loose.js";
 import { isMuted } from "./mute.js";
 import { contentOf, isRemembered, newestOf, remember, renewLabels } from "./names.js";
 
@@ -64,7 +65,8 @@ export class Results {
   #failure = null;
   #place = null;
 
-  constructor(kind, query) {
+  constructor(kind, query, isExact) {
+    this.isExact = isExact;
     this.kind = kind;
     this.query = query;
   }
@@ -214,7 +216,7 @@ export class Results {
   #request() {
     if (this.kind === "people") return { path: "/v1/people", query: { q: this.query, as: this.#as } };
     if (postIn(this.query)) return { path: `/v1/posts/${postIn(this.query)}/content` };
-    return { path: "/v1/search", query: { q: this.query, as: this.#as } };
+    return { path: "/v1/search", query: { ...(!this.isExact && loosely), q: this.query, as: this.#as } };
   }
 
   #isTooMany(results) {
@@ -254,7 +256,7 @@ export class Results {
     if (first) query.q = `until:${new Date(Date.parse(first.time) + 1).toISOString()} ${query.q}`;
     const [date, moment] = [Date.now(), performance.now()];
     const answer = await call("GET", path, { query: { ...query, ...(cursor && { cursor }) }, signal });
-    if (path === "/v1/search" && !cursor && !first) this.#suggest(answer, query);
+    if (path === "/v1/search" && !cursor && !first) this.#suggest(answer, { q: query.q, as: query.as });
     for (const result of answer.results) {
       if (this.kind === "people") remember(result.key, result, moment);
       else noteFound(result.id, date);
