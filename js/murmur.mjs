@@ -1,7 +1,7 @@
 // A client for a Murmur gateway, which it does not trust: it checks what it is shown, and what it is asked to sign.
 // It needs Web Crypto with Ed25519, and nothing else. docs/build/gateway.md shows its use.
 import { followsOf } from "./follows.mjs";
-import { following, matcher, mayBeNamed } from "./matching.mjs";
+import { following, isLoosening, matcher, mayBeNamed } from "./matching.mjs";
 import {
   base64Of,
   bytesOf,
@@ -209,19 +209,21 @@ export class Gateway {
   }
 
   /**
-   * Finds posts, newest first. With suggest, an empty answer waits for its suggestions. With profiles, it has those
-   * of its authors.
-   * @type {(query: string, page?: Page & {suggest?: boolean, profiles?: boolean}) =>
-   *   Promise<Answer<Post> & {suggestions: string[], profiles: {[key: string]: Profile}}>}
+   * Finds posts, newest first. With suggest, an empty answer waits for its suggestions.
+   * With loose it also finds the words' other forms, and the answer's query says which.
+   * With profiles, it has those of its authors.
+   * @type {(query: string, page?: Page & {suggest?: boolean, loose?: boolean, language?: string, profiles?: boolean})
+   *   => Promise<Answer<Post> & {query: string, suggestions: string[], profiles: {[key: string]: Profile}}>}
    */
   search = async (query, page) => {
     const answer = await this.#get("/v1/search", { q: query, as: this.key, ...page });
-    const [posts, matches] = [await this.#posts(answer.results), matcher(query, this.key)];
+    const ran = page?.loose && isLoosening(answer.query, query) ? answer.query : query;
+    const [posts, matches] = [await this.#posts(answer.results), matcher(ran, this.key)];
     const bearers = await this.#bearersFor(posts, matches);
     const checked = sifted(answer, posts, (post) => matches(post, bearers));
     const named = (await this.#profiles(Object.values(answer.profiles ?? {}))).filter((p) => this.#isNewest(p));
     const profiles = Object.fromEntries(named.map((profile) => [profile.key, profile]));
-    return { ...checked, suggestions: answer.suggestions ?? [], profiles };
+    return { ...checked, query: ran, suggestions: answer.suggestions ?? [], profiles };
   };
 
   /**
