@@ -23,11 +23,12 @@ import (
 const (
 	// RecordBytes is the size of a usual record.
 	RecordBytes = 235
-	// refBytes is that of a reference or a hand-over, tieBytes the rest of a sum, and pageBytes the rest of a page.
-	refBytes, tieBytes, pageBytes = 14, 9, 120
+	// refBytes is that of a post's reference or a hand-over, personBytes that of a profile's reference, and pageBytes
+	// the rest of a page.
+	refBytes, personBytes, pageBytes = 14, 26, 120
 	// RelayedBytes is what a relay adds: the votes for its page, and a few tombstones.
 	RelayedBytes = 150*vote.Most + 130*wire.FewShadows
-	// fewMatchesBytes is what one datagram earns, and enough for most queries of three words or of one whole name.
+	// fewMatchesBytes is what one datagram earns, and enough for most queries of three words.
 	fewMatchesBytes = 2200
 )
 
@@ -37,16 +38,19 @@ var errStale = errors.New("the page is too old")
 func replySizes(read wire.Read, terms int, first bool) (full, brief int) {
 	full, brief = pageBytes+int(read.Limit)*RecordBytes, pageBytes+int(read.Limit+read.Extra)*refBytes
 	if read.Shard.Content() != shard.Posts {
-		brief += int(read.Limit+read.Extra) * tieBytes
+		brief = pageBytes + int(read.Limit+read.Extra)*personBytes
 	}
 	if n := len(read.Doubted); n > 0 {
 		full = max(pageBytes+n*RecordBytes, fewMatchesBytes) // so few may all be long
 	}
-	if terms > 2 || read.Filter.Mode == shard.Named || read.Filter.Mode == shard.Scattered {
+	if terms > 2 {
 		full = min(full, fewMatchesBytes)
 	}
-	if terms > 1 && first {
-		brief = max(brief, pageBytes+int(read.Handovers)*refBytes)
+	switch handovers := int(read.Handovers) * refBytes; {
+	case first && read.Filter.Mode == shard.Resembling: // a short prefix has a full page, and many children too
+		brief += handovers
+	case first && terms > 1:
+		brief = max(brief, pageBytes+handovers)
 	}
 	return full, brief
 }
@@ -60,7 +64,8 @@ func lookupFor(errand wire.Errand) overlay.RouteOptions {
 
 // lookUpFirstPage looks up the home, so that contacts can count the query and advise relays.
 func (s *scan) lookUpFirstPage(ctx context.Context) {
-	s.relays, s.routes = true, s.routesToFirstPage(ctx)
+	s.relays = true // which the ticket's read depends on
+	s.routes = s.routesToFirstPage(ctx)
 }
 
 func (s *scan) routesToFirstPage(ctx context.Context) <-chan overlay.Route {
