@@ -188,3 +188,9 @@ Since the last run, searches hear all holders that are in time, lanes last, ever
 
 **Questions.** Are the promises kept with the new layout, where every writer is a stranger and the tag has its absolute rate? Which searches and posts are slowest now?
 Does [the benchmark on one machine](../../docs/verify/tail.md) put the classes in the same order, and within a quarter? It has no part in which one peer is a lane, a relay and a holder at once.
+
+## Real faults with fences
+
+Since the two runs above, a range that loses most of its voters fences them and saves again, and peers shed work when they are short of processor time.
+
+**Questions.** With the same faults on 20 machines that were timed first, is any write left pending? Do real disks and links recover as the simulated ones of `run machines` do? That scenario kept the promises on 400 peers just before.
