@@ -51,6 +51,7 @@ function draw() {
   if (!view) return;
   const { peers, event } = view;
   const peer = peers[chosen];
+  if (byId("network").hidden) byId("network").append(byId("advice"));
   byId("network").hidden = false;
   const running = peers.filter(({ state }) => state === "running").length;
   setText(byId("network-title"), `Local network · ${running} of ${peers.length} peers running`);

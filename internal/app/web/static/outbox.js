@@ -13,6 +13,9 @@ export const allPending = () => writes;
 /** @param {string} kind */
 export const pendingWrites = (kind) => writes.filter((write) => write.kind === kind);
 
+/** The peer and the page hide such posts at once, though others still find them. */
+export const isAnyDeletePending = () => writes.some(({ kind, waiting }) => kind === "delete" || (kind === "purge" && waiting !== "leaving"));
+
 /** The id of the post that a pending post or delete is about. @param {Write} write */
 export const postOf = ({ id }) => id.replace(/\.again$/, "");
 
@@ -20,7 +23,9 @@ export async function loadPending() {
   const turn = ++asked;
   const { pending } = await call("GET", "/v1/pending");
   if (turn < answered) return;
+  const wasDeleting = isAnyDeletePending();
   [writes, answered] = [pending, turn];
+  if (wasDeleting !== isAnyDeletePending()) document.dispatchEvent(new Event("redraw"));
   notePendingDeletes(new Set(pendingWrites("delete").map(postOf)));
   document.dispatchEvent(new Event("outbox"));
 }
