@@ -1,7 +1,8 @@
 // Connects to the peer, starts the parts of the page, and keeps an eye on the peer's health.
-import { call, explain, hasToken, setToken } from "./api.js";
+import { call, hasToken, setToken } from "./api.js";
 import { startCompose } from "./compose.js";
-import { byId, element, repeat, setText } from "./dom.js";
+import { byId, repeat } from "./dom.js";
+import { showOffline, showStatus } from "./health.js";
 import { loadIdentities } from "./identity.js";
 import { loadMuted } from "./mute.js";
 import { startMuteLists } from "./mutelists.js";
@@ -15,7 +16,6 @@ import { startTrending } from "./trending.js";
 const statusEveryMs = 3000;
 
 let started = false;
-let problemsShown = "";
 
 /** Moves a token out of the address, so that it is not bookmarked or passed on with a search. */
 function takeToken() {
@@ -39,25 +39,15 @@ async function reloadWithoutWorkers() {
   location.reload();
 }
 
-function showHealth(tone, label, problems) {
-  if (tone === "good" && byId("peer-state").matches(".warn, .bad")) document.dispatchEvent(new Event("searchagain"));
-  byId("peer-state").className = `badge ${tone}`;
-  setText(byId("peer-state"), label);
-  if (problemsShown === JSON.stringify(problems)) return;
-  problemsShown = JSON.stringify(problems);
-  byId("problems").replaceChildren(...problems.map(({ message, advice }) =>
-    element("li", {}, element("strong", {}, message), element("span", {}, advice))));
-}
-
 async function checkPeer() {
   if (!hasToken()) return setLocked(true);
   try {
-    const { ready, problems } = await call("GET", "/v1/status");
+    const status = await call("GET", "/v1/status");
     // A peer that has yet to join has a status and nothing else.
     await Promise.allSettled([loadIdentities(), loadMuted(), loadPending(), started || loadNetwork()]);
-    showHealth(ready ? "good" : "warn", ready ? "connected" : "not ready", problems);
+    showStatus(status);
   } catch (error) {
-    showHealth("bad", "offline", [{ message: explain(error), advice: "Once it runs again, open the new address that “murmur page” prints." }]);
+    showOffline(error);
   }
   setLocked(false);
   if (started) return;
