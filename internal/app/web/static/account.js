@@ -3,6 +3,7 @@ import { explain } from "./api.js";
 import { byId, count, element, searchLink, setText } from "./dom.js";
 import { isAnyoneMuted, isMuted, mutable, muteButton } from "./mute.js";
 import { nameLabel } from "./names.js";
+import { isAnyDeletePending } from "./outbox.js";
 
 const maxChips = 5;
 const states = ["missing", "responded", "skipped"];
@@ -64,6 +65,7 @@ export function summarize({ kind, query, shown, answer, suggestions, gaps, isHol
   else if (unsure && shown === 0) say("bad", "Could not ask: too few of the peers that hold this answered. There may be matches.");
   else if (unsure) say("warn", `Partial: ${results}, but too few peers answered, so some may be missing.`);
   else if (ranOutOfTime(answer)) say("warn", `Partial: ${results} before time ran out. The rest are not searched yet.`);
+  else if (shown === 0 && isAll && kind !== "people" && isAnyDeletePending()) say("warn", "None to show here, but your deletes are still pending, so others may find those posts.");
   else if (shown === 0 && kind === "post") say("", "There is no such post. It may have been deleted.");
   else if (shown === 0 && mutedAuthors.length > 0) say("", "Muted, so their posts are hidden:");
   else if (shown === 0 && isAll && kind === "posts" && isAnyoneMuted()) say("", "Nothing matches, unless it is by someone whom you have muted.");
