@@ -3,8 +3,8 @@ import { addActivity, pendingNote } from "./activity.js";
 import { call, explain, isRefusal, notConfirmed } from "./api.js";
 import { confirmFirst } from "./confirm.js";
 import { noteCancelledDelete, noteDeleted } from "./deleted.js";
-import { button, byId, count, repeat, setText, showError } from "./dom.js";
-import { choose, chosenIdentity, drawChoice, identityNamed, isSameIdentity, loadIdentities, shownIn } from "./identity.js";
+import { button, byId, count, setText, showError } from "./dom.js";
+import { choose, chosenIdentity, drawChoice, identityNamed, isSameIdentity, keyOrName, loadIdentities, shownIn } from "./identity.js";
 import { keep, kept } from "./kept.js";
 import { payloadFrom, payloadText } from "./payload.js";
 import { loadPending, pendingWrites } from "./outbox.js";
@@ -16,7 +16,7 @@ const draft = byId("draft");
 const appData = byId("draft-payload");
 const tracked = new Map(); // the lines of pending posts and deletes, by the post's id
 let sending = false;
-let retryAt = 0;
+let countdown = 0;
 let doubtLine = null; // tells of a try from before a reload
 let waitingReply = null; // what the member chose to answer while the draft was about something else
 
@@ -36,6 +36,8 @@ export function startCompose() {
   byId("post-as").addEventListener("change", ({ target }) => {
     setAuthor(shownIn(target));
     choose(target.value);
+    if (!waitingReply && !isAnyInDoubt()) setText(byId("compose-error"), "");
+    drawControls();
   });
   draft.value = kept("draft") ?? "";
   draft.addEventListener("beforeinput", () => {
@@ -153,9 +155,12 @@ function openCompose(identity = author()) {
 const waitingNote = "Waiting for your peer. You can close this: the outcome will be shown.";
 const doubtNote = "An earlier try may be public. A draft that you change or empty makes a second post.";
 
+/** Names where the end of an identity's wait for the posting rate is kept. @param {Identity} identity */
+const retryAtOf = (identity) => `retry-at-${keyOrName(identity)}`;
+
 function drawControls() {
   const length = [...draft.value].length;
-  const wait = Math.ceil((retryAt - performance.now()) / 1000);
+  const wait = Math.ceil((kept(retryAtOf(kept("draft-author") ?? chosenIdentity())) - Date.now()) / 1000);
   const reply = kept("draft-reply");
   setText(byId("compose-title"), reply?.labels.some((label) => label.startsWith("reply:")) ? "Reply" : "New post");
   setText(byId("replying-to"), reply?.about ? `To: ${reply.about}` : reply?.labels.join(" ") ?? "");
@@ -167,7 +172,8 @@ function drawControls() {
   byId("compose-note").hidden = !sending && !isAnyInDoubt();
   byId("publish").disabled = sending || length > maxChars || !hasText();
   byId("no-reply").disabled = byId("post-as").disabled = draft.readOnly = appData.readOnly = sending;
-  return wait > 0;
+  clearTimeout(countdown);
+  if (wait > 0) countdown = setTimeout(drawControls, 1000);
 }
 
 const duration = (seconds) => (seconds < 120 ? `${seconds} s` : `${Math.ceil(seconds / 60)} min`);
@@ -204,7 +210,7 @@ async function publish(event) {
   const identity = shownIn(byId("post-as"));
   const attempt = tryAt({ text: draft.value, payload: payloadFrom(appData.value) || undefined, labels: kept("draft-reply")?.labels }, identity);
   sending = true;
-  retryAt = 0;
+  keep(retryAtOf(identity), null);
   setText(byId("compose-error"), "");
   draft.focus(); // the button is about to be disabled
   drawControls();
@@ -214,11 +220,11 @@ async function publish(event) {
     await conclude(attempt, await sendPost(identity, { ...attempt.post, labels: attempt.found.labels }));
   } catch (error) {
     if (isRefusal(error)) keepTry(attempt);
-    if (error.retryAfter) retryAt = performance.now() + error.retryAfter * 1000;
+    if (error.retryAfter) keep(retryAtOf(identity), Date.now() + error.retryAfter * 1000);
     holdDraft(whyNotPosted(error, attempt));
   }
   sending = false;
-  repeat(1000, drawControls);
+  drawControls();
 }
 
 async function conclude(attempt, receipt) {
