@@ -19,9 +19,10 @@ func TestTheTokenIsNotAskedForAndLeavesTheAddress(t *testing.T) {
 	page.counts("#locked input", 0)
 
 	page = open(t, client.PageURL())
+	page.focusIsOn("#query")
+	page.toggle("#advice")
 	page.sees("#problems", "The clock is wrong.")
 	page.counts("#network", 0)
-	page.focusIsOn("#query")
 	page.until(`location.hash === "" && document.cookie === "" && localStorage.length === 0`)
 	page.do(chromedp.Reload())
 	page.sees("#peer-state", "connected")

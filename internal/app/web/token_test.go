@@ -45,7 +45,7 @@ func TestAnOpenPageTellsOfARestartedPeersNewAddress(t *testing.T) {
 	first.Close()
 	second := must(httpapi.Listen(dir, first.Client().Address(), config))
 	defer second.Close()
-	page.sees("#problems", "murmur page")
+	page.sees("#outage", "murmur page")
 	open(t, second.Client().PageURL()).sees("#peer-state", "connected")
 }
 
