@@ -32,6 +32,10 @@ type (
 	Prepared = api.Prepared
 	// Outcome is what came of a signed Write.
 	Outcome = api.Outcome
+	// Edit is the new text of a post.
+	Edit = api.Edit
+	// EditOf is an Edit in a Write.
+	EditOf = api.EditOf
 	// Purge asks for all of an identity's posts to be deleted, or those of one import.
 	Purge = api.Purge
 	// PurgeReceipt says how far a Purge has got.
@@ -109,6 +113,7 @@ const (
 // The kinds of pending write, and what one may be waiting for.
 const (
 	PostWrite    = api.PostWrite
+	EditWrite    = api.EditWrite
 	DeleteWrite  = api.DeleteWrite
 	ProfileWrite = api.ProfileWrite
 	PurgeWrite   = api.PurgeWrite
@@ -137,6 +142,7 @@ const (
 // The kinds of Event.
 const (
 	EventPost    = api.EventPost
+	EventEdited  = api.EventEdited
 	EventDeleted = api.EventDeleted
 	EventSkipped = api.EventSkipped
 	EventCurrent = api.EventCurrent

@@ -42,6 +42,8 @@ type Peer interface {
 	Publish(ctx context.Context, draft Draft) (Receipt, error)
 	// Receipt returns the current receipt of a post made on this peer.
 	Receipt(ctx context.Context, id string) (Receipt, error)
+	// Edit gives a saved post a new text, and returns Saved or Pending. It is safe to repeat.
+	Edit(ctx context.Context, id string, edit Edit) (State, error)
 	// Delete returns Saved or Pending. It is safe to repeat.
 	Delete(ctx context.Context, id, as string) (State, error)
 	// DeletePosts deletes all of an identity's posts, or those of one import. If that takes over 2 s it is
@@ -273,6 +275,7 @@ type Post struct {
 	ID        string    `json:"id"`
 	Author    string    `json:"author"`
 	Time      time.Time `json:"time"`
+	Edited    time.Time `json:"edited,omitzero"`
 	Text      string    `json:"text"`
 	Labels    []string  `json:"labels,omitempty"`
 	Hashtags  []Span    `json:"hashtags,omitempty"`

@@ -12,6 +12,8 @@ type EventKind string
 const (
 	// EventPost gives a match, once. One that was saved late comes after newer ones.
 	EventPost EventKind = "post"
+	// EventEdited gives a later version of a post that the stream gave, which still matches.
+	EventEdited EventKind = "edited"
 	// EventDeleted says that the post with ID, which the stream gave, has been deleted.
 	EventDeleted EventKind = "deleted"
 	// EventSkipped says that matches dated from Since and before Until may not have been given. A search finds them.
@@ -28,6 +30,8 @@ type Event struct {
 	ID    string    `json:"id,omitempty"`
 	Since time.Time `json:"since,omitzero"`
 	Until time.Time `json:"until,omitzero"`
+	// Edited says that an EventDeleted is for a post which no longer matches. It is given again if a later edit does.
+	Edited bool `json:"edited,omitempty"`
 	// OnlyLate says that a skipped range lacks nothing yet, but that what is saved there later may not be given.
 	OnlyLate bool `json:"only_late,omitempty"`
 }

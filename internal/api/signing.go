@@ -13,10 +13,11 @@ import (
 	"time"
 )
 
-// Write is one write by a key whose secret the peer lacks. Exactly one of Post, Delete, Profile and Purge is set.
+// Write is one write by a key whose secret the peer lacks. Exactly one of Post, Edit, Delete, Profile and Purge is set.
 type Write struct {
-	Key  string `json:"key"`
-	Post *Draft `json:"post,omitempty"`
+	Key  string  `json:"key"`
+	Post *Draft  `json:"post,omitempty"`
+	Edit *EditOf `json:"edit,omitempty"`
 	// Delete is a post's id.
 	Delete  string         `json:"delete,omitempty"`
 	Profile *ProfileChange `json:"profile,omitempty"`
@@ -26,7 +27,8 @@ type Write struct {
 
 // Prepared is a Write as bytes to sign. The app adds a plain Ed25519 signature of each message, in order, and submits it.
 type Prepared struct {
-	// Messages are the record, and the first time on a peer also its permit to go on with pending writes.
+	// Messages are the record, an edit's retraction, and the first time on a peer also its permit to go on with
+	// pending writes.
 	Messages   [][]byte `json:"messages"`
 	Signatures [][]byte `json:"signatures,omitempty"`
 	RequestID  string   `json:"request_id,omitempty"`

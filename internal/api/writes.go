@@ -28,6 +28,7 @@ type WriteKind string
 // The kinds of write.
 const (
 	PostWrite    WriteKind = "post"
+	EditWrite    WriteKind = "edit"
 	DeleteWrite  WriteKind = "delete"
 	ProfileWrite WriteKind = "profile"
 	PurgeWrite   WriteKind = "purge"
@@ -98,6 +99,8 @@ type PendingWrite struct {
 	Profile *ProfileDraft `json:"profile,omitempty"`
 	// Sets names the fields of Profile that the change sets. It has the others from the version before.
 	Sets []string `json:"sets,omitempty"`
+	// Post is the id of the post that an edit is for.
+	Post string `json:"post,omitempty"`
 	// Import and Deleted are those of a purge, and Time is its until.
 	Import  string `json:"import,omitempty"`
 	Deleted int    `json:"deleted,omitempty"`

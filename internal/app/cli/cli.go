@@ -106,7 +106,7 @@ func rootCommand() *cobra.Command {
 		acceptLossCommand())
 	addGroup(root, "Use a running peer:",
 		searchCommand(), peopleCommand(), trendingCommand(),
-		postCommand(), receiptCommand(), showCommand(), deleteCommand(), pendingCommand(), cancelCommand(),
+		postCommand(), receiptCommand(), showCommand(), editCommand(), deleteCommand(), pendingCommand(), cancelCommand(),
 		confirmCommand(),
 		profileCommand(), identityCommand(), leaveCommand(), importCommand(), importsCommand(),
 		exportCommand(), muteCommand(), unmuteCommand(), muteListCommand(), pageCommand())

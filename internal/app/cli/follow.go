@@ -27,6 +27,10 @@ func (s *session) follow(ctx context.Context, me api.Peer, request api.Request, 
 			err = printJSON(s.out, event)
 		case event.Kind == api.EventPost:
 			err = s.show(event.Post, func() { names.print(ctx, s, event.Post) })
+		case event.Kind == api.EventEdited:
+			fmt.Fprintln(s.notes, "Edited by its author: "+text.Printable(event.Post.ID+": "+event.Post.Text))
+		case event.Edited:
+			fmt.Fprintln(s.notes, "Edited by its author, and no longer a match: "+text.Printable(event.ID))
 		case event.Kind == api.EventDeleted:
 			fmt.Fprintln(s.notes, "Deleted by its author: "+text.Printable(event.ID))
 		case event.OnlyLate:

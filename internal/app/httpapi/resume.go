@@ -36,7 +36,7 @@ func resumed(ctx context.Context, peer api.Peer, request api.Request) iter.Seq2[
 				events := []api.Event{event}
 				if event.Kind == api.EventCurrent && s.broken {
 					// It is not current until it knows what became of its posts, so it starts over if it cannot tell.
-					deletes, sure := deletesAmong(ctx, peer, s.missing(event.Since))
+					deletes, sure := s.deletesAmong(ctx, peer, s.missing(event.Since))
 					if events, away = deletes, !sure; sure {
 						events = append(events, event)
 					}
@@ -60,10 +60,12 @@ func resumed(ctx context.Context, peer api.Peer, request api.Request) iter.Seq2[
 }
 
 // deletesAmong fetches posts, since one that a search lacks may only be muted. sure says that it could tell for all.
-func deletesAmong(ctx context.Context, peer api.Peer, ids []string) (deletes []api.Event, sure bool) {
+func (s *splice) deletesAmong(ctx context.Context, peer api.Peer, ids []string) (deletes []api.Event, sure bool) {
 	sure = true
 	for _, id := range ids {
 		switch answer, err := peer.Post(ctx, id); {
+		case len(answer.Results) > 0 && answer.Results[0].Edited.After(s.given[id].edited):
+			deletes = append(deletes, api.Event{Kind: api.EventDeleted, ID: id, Edited: true})
 		case len(answer.Results) > 0:
 		case err != nil || answer.Partial:
 			sure = false
@@ -75,7 +77,7 @@ func deletesAmong(ctx context.Context, peer api.Peer, ids []string) (deletes []a
 }
 
 type givenPost struct {
-	at time.Time
+	at, edited time.Time
 	// stream is the last that gave it.
 	stream  int
 	deleted bool
@@ -124,15 +126,20 @@ func (s *splice) missing(since time.Time) (ids []string) {
 // pass returns what to say for an event, unless it is no news.
 func (s *splice) pass(event api.Event) (_ api.Event, news bool) {
 	switch event.Kind {
-	case api.EventPost:
+	case api.EventPost, api.EventEdited:
 		if event.Post.Time.Before(s.since) || s.isBeforeFirst(event.Post.ID) {
 			return event, false
 		}
 		post, given := s.given[event.Post.ID]
 		post.at, post.stream = event.Post.Time, s.stream
-		if s.given[event.Post.ID] = post; given {
+		if given && !event.Post.Edited.After(post.edited) {
+			s.given[event.Post.ID] = post
 			return event, false
+		} else if given && !post.deleted {
+			event.Kind = api.EventEdited
 		}
+		post.edited, post.deleted = event.Post.Edited, false
+		s.given[event.Post.ID] = post
 	case api.EventDeleted:
 		if post, given := s.given[event.ID]; given {
 			post.deleted = true

@@ -20,6 +20,7 @@ func (h *handler) peerRoutes() map[string]Route {
 		"POST /v1/posts":                   withBody(h.publish),
 		"POST /v1/labels":                  withBody(h.labels),
 		"GET /v1/posts/{id}":               h.receipt,
+		"PUT /v1/posts/{id}":               h.editPost,
 		"DELETE /v1/posts/{id}":            h.deletePost,
 		"GET /v1/search":                   paged(h.Peer.Search),
 		"GET /v1/suggestions":              h.suggestions,

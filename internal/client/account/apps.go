@@ -66,6 +66,9 @@ func (a *Account) Prepare(ctx context.Context, write api.Write) (prepared api.Pr
 		return prepared, Explained(err)
 	}
 	prepared.Messages = [][]byte{record.Signed(delegate.Network)}
+	if record.IsEdit() {
+		prepared.Messages = append(prepared.Messages, record.Retraction().Signed(delegate.Network))
+	}
 	if week := posting.WeekAt(a.clock.Now()); !permitted || delegate.PermitWeek() != week {
 		prepared.Messages = append(prepared.Messages, a.delegates.forWeek(key, week).PermitBytes())
 	}
@@ -82,6 +85,9 @@ func (a *Account) compose(ctx context.Context, author posting.Signer, write api.
 	unnamed := func(as string) bool { return as == "" || as == api.DefaultIdentity }
 	switch post, remove, profile := write.Post != nil, write.Delete != "", write.Profile != nil; {
 	case write.Purge != nil && (post || remove || profile):
+	case write.Edit != nil && (post || remove || profile || write.Purge != nil):
+	case write.Edit != nil:
+		return a.composeAppsEdit(ctx, author, *write.Edit)
 	case write.Purge != nil && (write.Purge.Import != "" || !write.Purge.All || write.Purge.Leave || !unnamed(write.Purge.As)):
 		return nil, api.Errorf(api.ErrInvalid, "with a key of your own, only all of its posts can be deleted at once")
 	case (write.Purge != nil || profile) && !a.clock.Confirmed(): // neither could be dated anew
@@ -102,7 +108,8 @@ func (a *Account) compose(ctx context.Context, author posting.Signer, write api.
 		update, err := a.composeProfile(author, *write.Profile, known)
 		return update.Profile, err
 	}
-	return nil, api.Errorf(api.ErrInvalid, "a write with a key of its own is one post, delete, purge or profile, and names no local identity")
+	return nil, api.Errorf(api.ErrInvalid,
+		"a write with a key of its own is one post, edit, delete, purge or profile, and names no local identity")
 }
 
 func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome, error) {
@@ -117,8 +124,10 @@ func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome,
 	}
 	var outcome api.Outcome
 	switch {
-	case signed.MuteListChange != "":
+	case signed.MuteListChange != "" && !record.IsEdit():
 		return a.writeInChange(ctx, signed.MuteListChange, record, publish.Origin{RequestID: signed.RequestID})
+	case record.IsEdit():
+		outcome.State, err = a.submitEdit(ctx, record)
 	case record.Kind == posting.Post:
 		var receipt api.Receipt
 		receipt, err = a.post(ctx, record, publish.Origin{RequestID: signed.RequestID})
@@ -177,11 +186,12 @@ func (a *Account) submitCutoff(ctx context.Context, cutoff *posting.Record) (api
 
 // Verify returns the record of a signed write.
 func (a *Account) Verify(signed api.Prepared) (*posting.Record, error) {
-	if count := len(signed.Messages); count < 1 || count > 2 || len(signed.Signatures) != count {
+	if count := len(signed.Messages); count < 1 || count > 3 || len(signed.Signatures) != count {
 		return nil, api.Errorf(api.ErrInvalid, "send the messages as they were prepared, with one signature for each")
 	}
-	record, err := posting.Assemble(a.rules.ID(), signed.Messages[0], signed.Signatures[0])
-	if err == nil && (record.Kind == posting.Claim || record.Kind == posting.Card || record.Parts != nil) {
+	record, err := posting.Assemble(a.rules.ID(), signed.Messages[0], signed.Signatures...)
+	if err == nil && (record.Kind == posting.Claim || record.Kind == posting.Card || record.Parts != nil ||
+		record.IsRetraction()) {
 		err = posting.ErrMalformed
 	}
 	if err == nil {

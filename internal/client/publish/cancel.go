@@ -26,6 +26,8 @@ func (p *Publisher) Cancel(ctx context.Context, id string) (api.State, error) {
 	switch {
 	case j.ByCancel:
 		state, err = j.await(ctx)
+	case j.record.IsEdit():
+		err = j.cancelEdit()
 	case j.record.Kind == posting.Post:
 		state, err = j.cancelPost(ctx)
 	case j.hold() == api.ByLoss:

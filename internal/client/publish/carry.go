@@ -50,7 +50,7 @@ type parcel struct {
 func (j *job) shouldCarry(shards int, record *posting.Record) bool {
 	onOwnLink := j.handicap(shards, record)
 	isSlow := onOwnLink > carryAbove || j.imported && onOwnLink > 0
-	isOwnPost := record.Kind == posting.Post && j.key != nil && !j.isDuty()
+	isOwnPost := record.IsOriginal() && j.key != nil && !j.isDuty()
 	return isSlow && isOwnPost && !j.Endpoint.Strained() && j.Endpoint.TypicalRTT()+carryTime < quorum.AnswerLife
 }
 

@@ -148,15 +148,17 @@ func (c *course) next(done step, r report, now time.Time) step {
 // plan follows an admission.
 func (c *course) plan(r report) {
 	switch {
+	case c.subject.IsRetraction():
+		c.ahead = []step{toTerms, finishing}
 	case c.isDuty() && c.subject.Kind == posting.Tombstone:
 		c.ahead = []step{toTerms, toAuthor, finishing}
 	case c.isDuty():
 		c.ahead = []step{toAll, finishing}
 	case c.subject.ID.IsCutoff():
 		c.ahead = []step{toRecalls, finishing}
-	case c.subject.Kind == posting.Post:
+	case c.subject.IsOriginal():
 		c.ahead = []step{committing, toAll, finishing}
-	case c.subject.Kind == posting.Profile:
+	case c.subject.Kind == posting.Profile, c.subject.IsEdit():
 		// The author's replicas name the versions whose shards it must reach, and see it through if we do not.
 		c.ahead = []step{committing, toAuthor, toAll, finishing}
 	default:
@@ -230,11 +232,12 @@ func (c *course) meet(others []*posting.Record) {
 	}
 }
 
-// rivals reports whether two records are versions of one profile, or a post and its tombstone.
+// rivals reports whether two records are versions of one profile, a post and its tombstone, or two texts of a post.
 func rivals(a, b *posting.Record) bool {
 	deletes := func(a, b *posting.Record) bool { return a.Kind == posting.Tombstone && b.Kind == posting.Post }
 	profiles := a.Kind == posting.Profile && b.Kind == posting.Profile
-	return a.ID == b.ID && a.Author == b.Author && (profiles || deletes(a, b) || deletes(b, a))
+	edits := a.Kind == posting.Post && b.Kind == posting.Post && a.Sum != b.Sum
+	return a.ID == b.ID && a.Author == b.Author && (profiles || edits || deletes(a, b) || deletes(b, a))
 }
 
 // moveOn carries on with a later version, since what may have been written of ours must be displaced too.
@@ -242,7 +245,7 @@ func (c *course) moveOn(later *posting.Record) {
 	if c.Sent || c.isDuty() || later.Kind != posting.Profile {
 		c.Former = append(c.Former, c.Record)
 	}
-	c.Unfinished = c.Unfinished || c.subject.Kind == posting.Post
+	c.Unfinished = c.Unfinished || c.subject.Kind == posting.Post && later.Kind == posting.Tombstone
 	c.subject = later.Finished()
 	c.Record = c.subject.Raw
 }

@@ -212,19 +212,19 @@ func (j *job) deliver(d *delivery, record *posting.Record, t *ticket, pay func()
 			d.refuted = 0
 		}
 		admitted, replaced = admitted && !h.notAdmitted, replaced || h.replaced
-		if depth == 1 && record.Kind == posting.Post && to.InLane() && !h.unconfirmed {
+		if depth == 1 && record.IsOriginal() && to.InLane() && !h.unconfirmed {
 			d.lane, d.laneHinted = to, hinted
 		}
 		for i, handover := range h.onward {
 			// A new post goes one way. What supersedes must reach every shard that the old version may be in.
-			if i > 0 && (record.Kind == posting.Post || h.hinted && i == maxHinted) {
+			if i > 0 && (record.IsOriginal() || h.hinted && i == maxHinted) {
 				break
 			}
 			if h.saved = follow(to.Child(handover, record.ID.Order()), h.hinted, depth+1); !h.saved {
 				break
 			}
 		}
-		if h.saved && h.hinted && record.Kind == posting.Tombstone && !replaced {
+		if h.saved && h.hinted && !record.IsOriginal() && !replaced {
 			d.refuted = maxRefuted // the post is somewhere that the contact did not name
 			return follow(to, false, depth)
 		}

@@ -234,7 +234,7 @@ func (p *Publisher) resume(id posting.ID) {
 // Undelivered returns the post of a tombstone that is still in the outbox, or nil.
 func (p *Publisher) Undelivered(id posting.ID) (post []byte) {
 	_ = p.tasks(id, func(t task, record *posting.Record) bool { // a failed store holds no lease
-		if record.Kind == posting.Tombstone && len(t.Former) > 0 {
+		if record.IsDelete() && len(t.Former) > 0 {
 			post = t.Former[0]
 		}
 		return post == nil

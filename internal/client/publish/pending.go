@@ -20,6 +20,8 @@ func pendingID(key []byte, t task, record *posting.Record) string {
 	switch {
 	case record.Kind == posting.Profile:
 		return "p" + base64.RawURLEncoding.EncodeToString(key[len(record.ID):])
+	case record.IsEdit():
+		return "e" + base64.RawURLEncoding.EncodeToString(key[len(record.ID):])
 	case record.Kind == posting.Post && t.Restored:
 		return record.ID.String() + api.RestoredSuffix
 	}
@@ -63,7 +65,7 @@ func (p *Publisher) Pending() ([]api.PendingWrite, error) {
 	})
 	for i, record := range records {
 		switch {
-		case record.Kind == posting.Post && !writes[i].Cancellable:
+		case record.IsOriginal() && !writes[i].Cancellable:
 			_, writes[i].Cancellable = p.secretOf(record.Author)
 		case record.Kind == posting.Profile:
 			p.describeEdit(&writes[i], tasks[i], record)
@@ -82,7 +84,9 @@ func describe(t task, record *posting.Record) api.PendingWrite {
 	switch record.Kind {
 	case posting.Post:
 		write.Kind, write.Time, write.Text, write.Payload = api.PostWrite, record.ID.Time(), record.Text, record.Payload
-		write.Labels = record.Labels
+		if write.Labels = record.Labels; record.IsEdit() {
+			write.Kind, write.Post = api.EditWrite, record.ID.String()
+		}
 	case posting.Tombstone:
 		write.Kind, write.Time = api.DeleteWrite, record.ID.Time()
 		if len(t.Former) > 0 {

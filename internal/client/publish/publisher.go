@@ -264,7 +264,7 @@ func (p *Publisher) startDelete(tombstone *posting.Record, origin Origin) (*job,
 	t.Asked = origin == Origin{}
 	var replacePost func(store.Writer) error
 	if post, ok := p.halt(id); ok {
-		t.Former, t.Slot, t.Unfinished = [][]byte{post.Record}, post.Slot, true
+		t.Former, t.Slot, t.Unfinished = append([][]byte{post.Record}, post.Former...), post.Slot, true
 		// To earn its tombstone a free admission, a held post would have to be put on its author's shard.
 		t.Admitted, t.Admission = post.Admitted && post.Caution.hold() == "", post.Admission
 		t.PostCaution, t.PostAccepted = post.Caution, post.Accepted

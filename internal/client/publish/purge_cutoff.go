@@ -31,7 +31,7 @@ func (p *Publisher) SaveCutoff(ctx context.Context, cutoff *posting.Record) erro
 
 // unheard returns the lowest number of a cutoff that holds a record back, or 0 unless that is a pending post.
 func (j *job) unheard(record *posting.Record) uint64 {
-	if record.Kind != posting.Post || j.subject.Kind != posting.Post || j.key == nil {
+	if !record.IsOriginal() || !j.subject.IsOriginal() || j.key == nil {
 		return 0
 	}
 	return j.caution.Load().Heard + 1
@@ -40,7 +40,7 @@ func (j *job) unheard(record *posting.Record) uint64 {
 // purgeIn returns the purge by which a holder has deleted the job's pending post, if a record is such a tombstone.
 // The member has not deleted that very post, and it may be the later of the two, so it is held and not dropped.
 func (j *job) purgeIn(met *posting.Record) *posting.Record {
-	if met == nil || j.subject.Kind != posting.Post || !j.Sent || met.ID != j.subject.ID {
+	if met == nil || !j.subject.IsOriginal() || !j.Sent || met.ID != j.subject.ID {
 		return nil
 	}
 	return met.Purge()
@@ -98,6 +98,10 @@ func (j *job) yieldToTwin(begun posting.ID) {
 // meetCutoff takes in one that stands against the job's post. The next attempt passes it, or waits for the member.
 func (j *job) meetCutoff(cutoff *posting.Record) {
 	j.Hear(cutoff)
+	if j.subject.IsEdit() {
+		j.dropEdit()
+		return
+	}
 	if cutoff.ID.IsBegun() && uint64(j.Accepted) < cutoff.ID.Until() {
 		j.yieldToTwin(cutoff.ID)
 		return

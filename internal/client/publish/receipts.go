@@ -118,7 +118,7 @@ func (p *Publisher) Receipt(id posting.ID) (api.Receipt, error) {
 		tasksOf(tx, &id, func(key []byte, t task, record *posting.Record) bool {
 			// A saved post whose delete has gone out is neither on all of its shards nor off them.
 			halfDeleted := k.State == api.Saved && t.Sent && !isDuty(key)
-			if record.Kind == posting.Post || t.Unfinished || halfDeleted {
+			if record.IsOriginal() || record.IsEdit() && !found || t.Unfinished || halfDeleted {
 				k, found, pending = kept{State: api.Pending}, true, key
 			}
 			return pending == nil

@@ -12,6 +12,7 @@ import (
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/client/recheck"
 	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/metakey"
 	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
@@ -37,6 +38,9 @@ type check struct {
 // noteSite follows a round that has saved the record.
 func (w *writing) noteSite(round *quorum.Round[wire.Written]) {
 	if w.record.Kind == posting.Card { // its author's device looks for it, along with a post
+		return
+	}
+	if shard.Drops(w.subject, w.write.Shard.Home) { // which keeps only its retraction
 		return
 	}
 	site := recheck.Site{Shard: w.write.Shard, Hinted: w.write.Hinted}

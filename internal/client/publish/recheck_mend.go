@@ -80,7 +80,7 @@ func (p *Publisher) isDeletedAt(ctx context.Context, sites []recheck.Site, recor
 	reads.SetLimit(maxLooks)
 	for _, site := range sites {
 		reads.Go(func() error {
-			if found, _ := p.Find(ctx, shard.Shard{Home: site.Shard.Home}, record.ID); found != nil && rivals(record, found) {
+			if found, _ := p.Find(ctx, shard.Shard{Home: site.Shard.Home}, record.ID); found != nil && found.Supersedes(record) {
 				deleted.Store(true)
 			}
 			return nil

@@ -36,7 +36,8 @@ var unhurried = overlay.RouteOptions{Class: transport.Publish, Sparing: true}
 func (p *Publisher) Restore(ctx context.Context, in func(shard.Shard) bool) {
 	// A store that has failed has no holdings.
 	left, _ := p.holdings(func(e *shard.Entry) bool {
-		return in(e.Shard) && e.Record.Kind != posting.Claim && e.Shard.Content() != shard.Recalls
+		isOwn := e.Record.Kind != posting.Claim && !e.Record.IsRetraction() // whose edit brings it about again
+		return in(e.Shard) && isOwn && e.Shard.Content() != shard.Recalls
 	})
 	slices.Reverse(left) // the newest are the likeliest to be lacking
 	var cutoffs sync.WaitGroup

@@ -159,9 +159,9 @@ func (j *job) send(s step) (r report) {
 	return r
 }
 
-// deliverNewNamesFirst keeps a person under their old names until they are found under the new.
+// deliverNewNamesFirst keeps a person or an edited post under the old terms until it is found under the new.
 func (j *job) deliverNewNamesFirst(all []*delivery) error {
-	if j.subject.Kind == posting.Profile {
+	if j.subject.Kind == posting.Profile || j.subject.IsEdit() {
 		own := shard.TermsOf(j.subject)
 		first := slices.DeleteFunc(slices.Clone(all), func(d *delivery) bool { return !slices.Contains(own, d.term) })
 		if err := j.deliverAll(first, j.subject, j.ticket); err != nil {
@@ -189,7 +189,7 @@ func (j *job) terms() (terms []shard.Term) {
 		terms = append(terms, shard.Term{Shard: shard.Shard{Home: home}})
 	}
 	for _, raw := range j.Former {
-		if former, err := posting.Parse(raw); err == nil {
+		if former, err := posting.Parse(raw); err == nil && !j.subject.IsRetraction() {
 			terms = append(terms, shard.TermsOf(former)...)
 		}
 	}
@@ -256,7 +256,7 @@ func (j *job) finish() (err error) {
 		before, madeHere := keptIn(w, id)
 		switch {
 		case j.record.Kind == posting.Tombstone && (j.isDuty() || !madeHere && !j.Unfinished),
-			before.State == api.Deleted:
+			before.State == api.Deleted, before.supersedes(j.subject):
 			return nil
 		case j.subject.Kind == posting.Tombstone:
 			receipt = kept{State: api.Deleted}

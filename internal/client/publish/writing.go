@@ -219,7 +219,8 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 		return wire.Reply[wire.Written]{}, errNotNeeded
 	}
 	// Only a write shows the earlier versions that the author's shard knows of.
-	meets := w.isAtAuthor() && (w.subject.Kind == posting.Profile || w.subject.Kind == posting.Tombstone && w.Pause == 0)
+	displaces := w.subject.Kind == posting.Tombstone || w.subject.IsEdit()
+	meets := w.isAtAuthor() && (w.subject.Kind == posting.Profile || displaces && w.Pause == 0)
 	holder := w.ticket.holds(to.ID)
 	w.ticket.referred.Store(holder)
 	// An offer spares the writer's upload, but a replica that lacks the record must then answer twice.

@@ -50,6 +50,8 @@ type finding struct {
 	progressed, finished, doubtful bool
 	// deleted are the IDs of the tombstones that were met.
 	deleted []posting.ID
+	// revised are the retractions that were met, and the edits that do not match.
+	revised []*posting.Record
 	// relayed says that the query has relays, and so a crowd of readers. relayCount is about how many, if known.
 	relayed    bool
 	relayCount int
@@ -71,8 +73,12 @@ func findingOf(p *pool, c coverage, q quest) finding {
 		f.floor = c.floor
 	}
 	f.results = c.undisputed(p, f.floor)
-	for _, tombstone := range p.versions(p.low, func(v version) bool { return v.Kind == posting.Tombstone }) {
-		f.deleted = append(f.deleted, tombstone.ID)
+	for _, shadow := range p.versions(p.low, func(v version) bool { return !v.matches }) {
+		if shadow.IsDelete() {
+			f.deleted = append(f.deleted, shadow.ID)
+		} else if shadow.IsEdit() || shadow.IsRetraction() {
+			f.revised = append(f.revised, shadow)
+		}
 	}
 	return f
 }
@@ -115,7 +121,7 @@ func (f finding) followedBy(rest finding) finding {
 	f.finished, f.shards = rest.finished, onePerTerm(slices.Concat(f.shards, rest.shards))
 	if rest.progressed {
 		f.results, f.floor, f.doubtful = slices.Concat(f.results, rest.results), rest.floor, f.doubtful || rest.doubtful
-		f.deleted = slices.Concat(f.deleted, rest.deleted)
+		f.deleted, f.revised = slices.Concat(f.deleted, rest.deleted), slices.Concat(f.revised, rest.revised)
 	}
 	return f
 }
@@ -129,6 +135,7 @@ func unite(parts []finding, q quest) finding {
 		all.doubtful, all.relayed = all.doubtful || f.doubtful, all.relayed || f.relayed
 		all.relayCount = max(all.relayCount, f.relayCount)
 		all.deleted, all.shards = append(all.deleted, f.deleted...), append(all.shards, f.shards...)
+		all.revised = append(all.revised, f.revised...)
 	}
 	if stalled {
 		all.floor = q.low
@@ -139,17 +146,22 @@ func unite(parts []finding, q quest) finding {
 	return all
 }
 
-// resultsOf returns the results of all findings once each, newest first, less those that any knows to be deleted.
+// resultsOf returns the results of all findings once each, newest first, less those that any knows to be superseded.
 func resultsOf(parts []finding) (results []*posting.Record) {
-	passed := map[posting.ID]bool{}
+	passed, edits := map[posting.ID]bool{}, map[posting.ID]*posting.Record{}
 	for _, f := range parts {
+		for _, r := range slices.Concat(f.revised, f.results) {
+			if !r.IsOriginal() {
+				edits[r.ID] = posting.Merge(edits[r.ID], r)
+			}
+		}
 		for _, id := range f.deleted {
 			passed[id] = true
 		}
 	}
 	for _, f := range parts {
 		for _, r := range f.results {
-			if !passed[r.ID] {
+			if edit := edits[r.ID]; !passed[r.ID] && (edit == nil || !edit.Supersedes(r)) {
 				results, passed[r.ID] = append(results, r), true
 			}
 		}

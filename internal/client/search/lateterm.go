@@ -30,7 +30,7 @@ func (s *scan) checkLateTerm(ctx context.Context, c coverage) (disputed []*posti
 	}
 	looks.Wait()
 	for i, r := range suspects {
-		if found[i] != nil && found[i].Kind == posting.Tombstone {
+		if found[i] != nil && found[i].Supersedes(r) {
 			s.pool.add(found[i])
 		} else if !sure[i] && c.progressed && !c.doubtful { // a flagged answer can do without
 			disputed = append(disputed, r)

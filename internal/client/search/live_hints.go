@@ -40,7 +40,7 @@ type changes struct {
 	gap bool
 }
 
-// hintKey names a post or its tombstone.
+// hintKey names a post, or else its tombstone or an edit.
 type hintKey struct {
 	id      posting.ID
 	deleted bool
@@ -64,7 +64,7 @@ func (w *watch) hear(c changes) {
 		switch isFuture := key.id.Order() > posting.OrderAt(now.Add(settledAfter)); {
 		case isFuture || len(w.hints) >= maxHints:
 			c.gap = true
-		case w.hints[key] == nil && (key.deleted || w.isNews(key.id)):
+		case key.deleted || w.hints[key] == nil && w.isNews(key.id): // a post may be edited again and again
 			w.hints[key] = &hint{heard: now, next: now}
 		}
 	}
@@ -80,7 +80,7 @@ func (w *watch) hear(c changes) {
 
 func (w *watch) lacks(key hintKey) bool {
 	if key.deleted {
-		return w.given[key.id]
+		return w.given[key.id] || w.left[key.id] != nil
 	}
 	return w.isNews(key.id)
 }

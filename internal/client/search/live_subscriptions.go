@@ -289,7 +289,9 @@ func (v *subscriptions) note(ctx context.Context, got Changes) {
 		v.noteHint(hintKey{id: id})
 	}
 	for _, tombstone := range got.Tombstones {
-		if v.hasRoom() {
+		if tombstone.IsRetraction() {
+			v.noteHint(hintKey{tombstone.ID, true})
+		} else if v.hasRoom() {
 			v.heard.deleted = append(v.heard.deleted, tombstone.ID)
 		}
 	}

@@ -48,6 +48,8 @@ type watch struct {
 
 	// given has the IDs that were given, with false for those that were then deleted.
 	given map[posting.ID]bool
+	// left has the last version that was given of those that an edit has then made no match.
+	left map[posting.ID]*posting.Record
 	// held has the newest of the posts that are shown, among them all from heldFrom upwards. A pass looks at those.
 	held     map[posting.ID]*posting.Record
 	heldFrom posting.ID
@@ -119,7 +121,7 @@ type turn struct {
 func newWatch(now func() time.Time, postOf func(*posting.Record) api.Post, find func(quest) finding) *watch {
 	return &watch{
 		now: now, find: find, postOf: postOf, began: posting.FirstAt(posting.OrderAt(now())), reach: catchUpPages,
-		given: map[posting.ID]bool{}, held: map[posting.ID]*posting.Record{},
+		given: map[posting.ID]bool{}, held: map[posting.ID]*posting.Record{}, left: map[posting.ID]*posting.Record{},
 		hints: map[hintKey]*hint{}, buried: map[posting.ID]time.Time{},
 	}
 }
@@ -371,6 +373,7 @@ func (w *watch) shown() []*posting.Record { return slices.Collect(maps.Values(w.
 // take notes a finding's posts and deletes.
 func (w *watch) take(f finding, hinted ...posting.ID) {
 	for _, record := range f.results {
+		w.takeEdit(record)
 		_, isBuried := w.buried[record.ID]
 		isWanted := record.ID.Compare(w.unskipped) >= 0 || slices.Contains(hinted, record.ID)
 		if isWanted && !isBuried && w.isNews(record.ID) {
@@ -379,6 +382,9 @@ func (w *watch) take(f finding, hinted ...posting.ID) {
 				w.doubtedAt = w.now()
 			}
 		}
+	}
+	for _, later := range f.revised {
+		w.takeRevised(later)
 	}
 	for _, id := range f.deleted {
 		w.bury(id)
@@ -393,6 +399,7 @@ func (w *watch) isNews(id posting.ID) bool {
 // bury takes a verified tombstone.
 func (w *watch) bury(id posting.ID) {
 	delete(w.hints, hintKey{id: id})
+	delete(w.left, id)
 	if w.given[id] {
 		w.given[id], w.events = false, append(w.events, api.Event{Kind: api.EventDeleted, ID: id.String()})
 		delete(w.held, id)
@@ -419,6 +426,7 @@ func (w *watch) trim() {
 		w.letGo(below, w.logs.followed)
 		w.remembered = higher(w.remembered, below)
 		maps.DeleteFunc(w.given, func(id posting.ID, _ bool) bool { return id.Compare(below) < 0 && w.held[id] == nil })
+		maps.DeleteFunc(w.left, func(id posting.ID, _ *posting.Record) bool { return id.Compare(below) < 0 })
 	}
 }
 

@@ -79,7 +79,7 @@ func (p *pool) verify(ctx context.Context, page *wire.Page) error {
 		if slices.ContainsFunc(p.verified(refOf(record)), func(r *posting.Record) bool { return r.Sum == record.Sum }) {
 			continue
 		}
-		if record.Kind == posting.Claim || record.Kind == posting.Post && !p.matcher.Match(record) {
+		if record.Kind == posting.Claim || record.IsOriginal() && !p.matcher.Match(record) {
 			return errNoMatch
 		}
 		if err := ctx.Err(); err != nil {

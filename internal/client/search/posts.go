@@ -176,7 +176,7 @@ func (r *Reader) postOf(record *posting.Record) api.Post {
 	}
 	return api.Post{
 		ID: record.ID.String(), Author: record.Author.String(), Time: record.ID.Time(), Text: record.Text, Hashtags: api.HashtagsIn(record.Text),
-		Labels: record.Labels, Payload: record.Payload,
+		Labels: record.Labels, Payload: record.Payload, Edited: record.Revision.Time(),
 		Signed: record.Signed(r.Verifier.Network), Signature: record.Signature(),
 	}
 }

@@ -61,10 +61,17 @@ func (r *Record) HasLapsedPermit(now time.Time) bool {
 }
 
 // Assemble makes a record, still to be verified, from its signed bytes and their signature.
-func Assemble(network [16]byte, signed, signature []byte) (*Record, error) {
+func Assemble(network [16]byte, signed []byte, signatures ...[]byte) (*Record, error) {
+	signature := signatures[0]
 	rest, ok := bytes.CutPrefix(signed, append([]byte(signedPrefix), network[:]...))
 	if !ok || len(signature) != signatureSize {
 		return nil, fmt.Errorf("%w: it is for another network, or its signature is not of %d bytes", ErrMalformed, signatureSize)
 	}
-	return Parse(append(bytes.Clone(signature), rest...))
+	raw := append(bytes.Clone(signature), rest...)
+	if !IsEdit(raw) {
+		return Parse(raw)
+	} else if len(signatures) < 2 || len(signatures[1]) != signatureSize {
+		return nil, fmt.Errorf("%w: an edit has a second signature, of its retraction", ErrMalformed)
+	}
+	return Parse(append(raw, signatures[1]...))
 }

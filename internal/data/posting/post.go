@@ -23,7 +23,10 @@ const (
 	hasNonce               // nonce (8)
 	hasPayload             // length (2) | payload
 	hasLabels              // length (2) | the labels, with a space between them
+	hasEdit                // see edit.go, which also adds to the end
 	unknownFlag
+
+	flagsAt = headerSize + 1
 )
 
 // TextRules is the version of the rules for terms under which posts are signed now. Formats 1 to 3 have 0.
@@ -38,6 +41,7 @@ type postFields struct {
 	epoch           uint16
 	nonce           uint64
 	payload, labels []byte
+	edit            []byte
 	// body is the time, the salt and the text.
 	body []byte
 }
@@ -78,7 +82,6 @@ func (s Signer) Post(at time.Time, text string) (*Record, error) {
 }
 
 func (f *postFields) inFormatFour(author Key) []byte {
-	const flagsAt = headerSize + 1
 	raw := append(header(Post&^formatBits|formatFour, author), f.textRules, 0)
 	if f.epoch != 0 {
 		raw[flagsAt] |= hasEpoch
@@ -96,7 +99,10 @@ func (f *postFields) inFormatFour(author Key) []byte {
 		raw[flagsAt] |= hasLabels
 		raw = appendField(raw, f.labels)
 	}
-	return append(raw, f.body...)
+	if len(f.edit) > 0 {
+		raw[flagsAt] |= hasEdit
+	}
+	return append(append(raw, f.edit...), f.body...)
 }
 
 // inEarliestFormat encodes all but the text rules and the epoch, in the first of formats 1 to 3 that can hold it.
@@ -172,6 +178,10 @@ func (f *postFields) readFlagged(in *fieldReader) {
 		f.labels = in.field()
 		in.require(len(f.labels) > 0)
 	}
+	if flags&hasEdit != 0 {
+		f.edit = in.take(editFieldSize)
+		in.rest = in.rest[:max(len(in.rest)-signatureSize, 0)]
+	}
 }
 
 func (r *Record) parsePost() error {
@@ -189,6 +199,9 @@ func (r *Record) parsePost() error {
 	}
 	if err := text.CheckLabelled(r.Text, r.Labels); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	if f.edit != nil && !r.parseEdit(&f) {
+		return ErrMalformed
 	}
 	return nil
 }

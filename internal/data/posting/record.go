@@ -88,6 +88,8 @@ type Record struct {
 	Labels []string
 	// TextRules is the version of the rules for terms under which a post was signed. It is no part of the Sum.
 	TextRules uint8
+	// Revision is set in an edit and in its retraction.
+	Revision Revision
 	// Nonce is zero if the author's key has the work itself.
 	Nonce uint64
 	// permit is set in a claim that a delegate signed: the delegate's key, then the author's signature.
@@ -135,6 +137,7 @@ func (r *Record) parseBody(format byte, body []byte) error {
 		return r.parsePost()
 	case r.Kind == Profile:
 		return r.parseProfile(format, body)
+	case r.Kind == Tombstone && format == formatFour && r.parseRetraction(body):
 	case format > formatTwo:
 		return ErrMalformed
 	case r.Kind == Tombstone && r.parseTombstone(body):
@@ -182,6 +185,9 @@ func AuthorOf(raw []byte) Key { return Key(raw[signatureSize+1 : headerSize]) }
 
 // SumOf hashes a well-formed record without checking it.
 func SumOf(raw []byte) Sum {
+	if IsEdit(raw) {
+		return hashOf(raw[signatureSize : len(raw)-signatureSize])
+	}
 	if Kind(raw[signatureSize]) == Post&^formatBits|formatFour {
 		fields, _ := readPost(raw)
 		return fields.sum(AuthorOf(raw))
@@ -197,13 +203,20 @@ func hashOf(b []byte) Sum {
 // Signature is the author's signature of Signed.
 func (r *Record) Signature() []byte { return r.Raw[:signatureSize:signatureSize] }
 
-// Unsigned returns the encoded record with its signature blanked.
+// Unsigned returns the encoded record with its signatures blanked.
 func (r *Record) Unsigned() []byte {
-	return append(make([]byte, signatureSize, len(r.Raw)), r.Raw[signatureSize:]...)
+	blank := append(make([]byte, signatureSize, len(r.Raw)), r.Raw[signatureSize:]...)
+	if r.IsEdit() {
+		clear(blank[len(blank)-signatureSize:])
+	}
+	return blank
 }
 
 // Signed returns the bytes that the author signed for a network.
 func (r *Record) Signed(network [16]byte) []byte {
+	if r.IsEdit() {
+		return signedBytes(network, r.Raw[:len(r.Raw)-signatureSize])
+	}
 	return signedBytes(network, r.Raw[:len(r.Raw)-r.trailerSize])
 }
 
@@ -216,6 +229,8 @@ func signedBytes(network [16]byte, raw []byte) []byte {
 // has the newer of some field: see Merge.
 func (r *Record) Supersedes(other *Record) bool {
 	switch {
+	case r.Revision != Revision{} || other.Revision != Revision{}:
+		return r.revises(other)
 	case r.Kind != other.Kind:
 		return r.Kind > other.Kind
 	case r.Kind == Profile:

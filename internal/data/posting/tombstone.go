@@ -58,7 +58,7 @@ func (r *Record) IsUnfinished() bool { return r.trailerSize%len(ID{}) != 0 }
 
 // Unfinished returns that version of a post's tombstone. Any other record has only one.
 func (r *Record) Unfinished() *Record {
-	if r.Kind != Tombstone || r.ID.IsCutoff() || r.IsUnfinished() {
+	if !r.IsDelete() || r.ID.IsCutoff() || r.IsUnfinished() {
 		return r
 	}
 	return r.withTrailer(r.Raw[len(r.Raw)-r.trailerSize:], []byte{unfinishedMark})

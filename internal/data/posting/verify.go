@@ -27,7 +27,8 @@ type Verifier struct {
 
 // Verify checks a record, cheapest test first.
 func (v *Verifier) Verify(r *Record) error {
-	if (r.Kind == Post || r.Kind == Tombstone) && r.ID.Order() > OrderAt(v.Now().Add(ClockSlack)) {
+	dated := max(r.ID.Order(), r.Revision.order())
+	if (r.Kind == Post || r.Kind == Tombstone) && dated > OrderAt(v.Now().Add(ClockSlack)) {
 		return ErrFuture
 	}
 	if r.Parts != nil {
@@ -48,6 +49,9 @@ func (v *Verifier) Verify(r *Record) error {
 	}
 	if !v.Signature(signer[:], r.Signed(v.Network), r.Signature()) {
 		return ErrForged
+	}
+	if r.IsEdit() {
+		return v.Verify(r.Retraction())
 	}
 	return nil
 }

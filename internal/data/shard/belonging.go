@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"slices"
-
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
@@ -12,8 +10,7 @@ import (
 
 // IsAtOwnTerm reports whether the entry is a record that itself names its shard's home. No false home has one.
 func (e *Entry) IsAtOwnTerm() bool {
-	isHome := func(t Term) bool { return t.Shard.Home == e.Shard.Home }
-	return e.IsAtAuthor() || e.Record != nil && slices.ContainsFunc(TermsOf(e.Record), isHome)
+	return e.IsAtAuthor() || e.Record != nil && hasHome(TermsOf(e.Record), e.Shard.Home)
 }
 
 // Has reports whether a record that is stored at the shard's position counts as the shard's. One that was written to

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -87,7 +86,9 @@ func (e *Entry) Check() error {
 		fits = s.Allows(e.Handover)
 	case !s.Holds(r.ID) || r.ID.Compare(Top()) > 0:
 	case r.Kind == posting.Post:
-		fits = slices.ContainsFunc(e.PostTerms(), func(t Term) bool { return t.Shard.Home == s.Home })
+		fits = hasHome(e.PostTerms(), s.Home)
+	case r.IsRetraction():
+		fits = s.Content() == Posts && !e.IsAtAuthor()
 	case r.Kind == posting.Tombstone:
 		fits = s.Content() == Posts && !r.ID.IsCutoff() || s.Home == Author(r.Author, Recalls).Home
 	case r.Kind == posting.Profile:
@@ -200,7 +201,7 @@ func (v Value) Sum() posting.Sum {
 
 // SumUnder is Sum for a value in our own store. Its key spares it hashing a post.
 func (v Value) SumUnder(key []byte) (sum posting.Sum) {
-	if v[0]&hasSumEnd == 0 {
+	if v[0]&hasSumEnd == 0 || posting.IsEdit(v.Record()) {
 		return v.Sum()
 	}
 	copy(sum[:], key[len(key)-sumInID:])

@@ -83,7 +83,7 @@ const (
 )
 
 // Page is everything that matters to a Read from its High down to Floor. Besides matches it gives
-// shadows: the tombstones and non-matching profiles, which may supersede what another page shows.
+// shadows: the tombstones and non-matching profiles and edits, which may supersede what another page shows.
 type Page struct {
 	Records Records `cbor:"1,keyasint,omitzero"`
 	// Refs stand for matches that are not in Records. Both are listed newest first, and only a reference that
@@ -145,7 +145,7 @@ func RestOf(sum posting.Sum) uint64 { return binary.BigEndian.Uint64(sum[8:]) }
 
 // RefTo is RefOf for a well-formed record. A post's ID ends with the start of its sum, so ties are passed without hashing.
 func RefTo(id posting.ID, record []byte) Ref {
-	if posting.KindOf(record) != posting.Post {
+	if posting.KindOf(record) != posting.Post || posting.IsEdit(record) {
 		return RefOf(id, posting.SumOf(record))
 	}
 	return RefToPost(id)

@@ -37,6 +37,8 @@ const (
 type changeKey struct {
 	id      posting.ID
 	deleted bool
+	// revision tells retractions apart.
+	revision posting.Revision
 }
 
 type loggedChange struct {
@@ -79,7 +81,7 @@ func (l *changeLog) add(got search.Changes, handed uint64, heardAt, now time.Tim
 		}
 	}
 	for _, tombstone := range got.Tombstones {
-		push(changeKey{tombstone.ID, true}, tombstone.Raw)
+		push(changeKey{tombstone.ID, true, tombstone.Revision}, tombstone.Raw)
 	}
 	if l.handed, l.heardAt = handed, heardAt; got.GapUpTo.After(l.since) {
 		l.since = got.GapUpTo

@@ -118,7 +118,7 @@ func (k *handoverKeeper) moveAll(s shard.Shard, by []shard.Handover, all []*post
 		}
 		for i, h := range s.Ways(by, record.ID) {
 			// What a record supersedes may have gone by any of several rival hand-overs.
-			if child := s.Child(h, record.ID.Order()); i == 0 || record.Kind != posting.Post {
+			if child := s.Child(h, record.ID.Order()); i == 0 || !record.IsOriginal() {
 				loads[child] = append(loads[child], versions...)
 			}
 		}

@@ -89,6 +89,11 @@ func (r *Replica) listChanges(
 			case !matcher.Concerns(id):
 			case posting.KindOf(value.Record()) == posting.Tombstone:
 				reply.Tombstones = append(reply.Tombstones, bytes.Clone(value.Record()))
+			case posting.IsEdit(value.Record()): // a stream may have given an earlier version
+				if edit, err := posting.Parse(value.Record()); err == nil {
+					reply.Tombstones = append(reply.Tombstones, edit.Retraction().Raw)
+				}
+				fallthrough
 			case !isPrompt || !request.LateOnly:
 				matches, spent := matcher.WeighStored(value)
 				if work -= entryWork + spent; matches {

@@ -107,7 +107,7 @@ func (m *pageMaker) visit(id posting.ID, value shard.Value) bool {
 		}
 		if isMatch {
 			m.addMatch(id, record)
-		} else if kind != posting.Post {
+		} else if kind != posting.Post || posting.IsEdit(record) {
 			m.addShadow(id, record)
 		}
 	}

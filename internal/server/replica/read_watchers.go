@@ -9,7 +9,6 @@ import (
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
-	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/data/text"
 	"github.com/murmur-search/murmur/internal/net/transport"
@@ -48,7 +47,7 @@ func (w *watcher) tipFor(e *shard.Entry, now time.Duration) (tip wire.Tip, send 
 		return tip, false
 	}
 	if e.Record != nil && e.Shard.Content() == shard.Posts {
-		tip.ID, tip.Deleted = e.Record.ID, e.Record.Kind == posting.Tombstone
+		tip.ID, tip.Deleted = e.Record.ID, !e.Record.IsOriginal()
 		matters := w.matcher.Concerns(tip.ID)
 		if matters && !tip.Deleted {
 			var work text.Work

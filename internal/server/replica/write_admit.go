@@ -94,6 +94,10 @@ func (g *gate) ruleOnVersions(
 	same := held != nil && held.Sum == record.Sum
 	free := freeIn(admit.Period)
 	switch {
+	case record.IsRetraction() && (held == nil || record.Supersedes(held)): // its edit has yet to be admitted
+		return wire.Ruling{Verdict: wire.Unknown}, nil
+	case record.IsRetraction():
+		return wire.Ruling{Verdict: wire.SignedFree, Signature: g.sign(free, record)}, nil
 	case held != nil && record.Kind == posting.Tombstone:
 		return g.ruleOnTombstone(record, held, free), nil
 	case recall != nil && record.Kind == posting.Tombstone:

@@ -17,7 +17,7 @@ import (
 
 // uncleared returns the versions that an entry of an author's shard has yet to displace elsewhere.
 func (r *Replica) uncleared(e *shard.Entry) [][]byte {
-	if !e.IsAtAuthor() || e.Record.Kind != posting.Tombstone && e.Record.Kind != posting.Profile {
+	if !e.IsAtAuthor() || e.Record.Kind != posting.Tombstone && e.Record.Kind != posting.Profile && !e.Record.IsEdit() {
 		return nil
 	}
 	return r.Courier.Uncleared(e.Record.ID)
@@ -27,7 +27,7 @@ func (r *Replica) uncleared(e *shard.Entry) [][]byte {
 func (r *Replica) addDuties(fetched *wire.Fetched) (fit int) {
 	size := 0
 	for i, stocked := range fetched.Entries {
-		if raw := stocked.Value.Record(); len(raw) == 0 || posting.KindOf(raw) == posting.Post {
+		if raw := stocked.Value.Record(); len(raw) == 0 || posting.KindOf(raw) == posting.Post && !posting.IsEdit(raw) {
 			continue
 		}
 		e, err := stocked.Entry()

@@ -153,14 +153,14 @@ func lacking(tx store.Reader, at ring.Position, refs []wire.Ref) (lacks []uint16
 }
 
 func (r *Replica) write(ctx context.Context, w *wire.Write, record *posting.Record) (wire.Written, error) {
-	entry := shard.Entry{Shard: w.Shard, Record: record}
+	entry := shard.EntryFor(w.Shard, record)
 	if err := checkPlacement(entry); err != nil {
 		return wire.Written{}, err
 	}
 	held := func(tx store.Reader) bool {
 		key := entry.Key()
 		value := shard.Value(tx.Get(store.Postings, key[:]))
-		return value != nil && value.Sum() == record.Sum
+		return value != nil && value.Sum() == entry.Record.Sum
 	}
 	if written := r.consider(ctx, w.Shard, w.Shard.OrderOf(record.ID), w.Hinted, w.Insists, held); written.Outcome != wire.Wanted {
 		if written.Outcome == wire.Redirected {
@@ -171,7 +171,7 @@ func (r *Replica) write(ctx context.Context, w *wire.Write, record *posting.Reco
 	if refusal, refused := r.gate.holdBack(ctx, &entry, w); refused {
 		return refusal, nil
 	}
-	if err := r.gate.checkAdmission(ctx, entry, &w.Pass); err != nil {
+	if err := r.gate.checkAdmission(ctx, shard.Entry{Shard: w.Shard, Record: record}, &w.Pass); err != nil {
 		if errors.Is(err, transport.ErrBusy) {
 			r.handovers.noteWrite(&entry)
 		}
@@ -193,7 +193,7 @@ func (r *Replica) write(ctx context.Context, w *wire.Write, record *posting.Reco
 	if record.Kind == posting.Profile {
 		return r.swap(entry)
 	}
-	replaces := record.Kind == posting.Tombstone && r.holds(entry.Key())
+	replaces := !record.IsOriginal() && r.holds(entry.Key())
 	if err := r.keep([]shard.Entry{entry}, false); err != nil {
 		return wire.Written{}, err
 	}

@@ -95,12 +95,19 @@ func (d *draft) add(id posting.ID, value shard.Value) bool {
 		for _, term := range append(shard.TermsOf(post), shard.TraitsOf(post)...) {
 			d.rows = append(d.rows, rowOf(term.Shard.Home, d.entries))
 		}
+		if post.IsEdit() {
+			d.rows = append(d.rows, rowOf(edited, d.entries))
+			d.tombstones.add(d.entries)
+		}
 	} else if isTombstone(value) {
 		d.tombstones.add(d.entries)
 	}
 	d.low, d.ids, d.entries = id, append(d.ids, id), d.entries+1
 	return len(d.rows) < maxRows
 }
+
+// edited is a term that all edits have. They are listed as tombstones too, since one that does not match hides a post.
+var edited = shard.Word(" edited").Shard.Home
 
 func isTombstone(value shard.Value) bool { return posting.KindOf(value.Record()) == posting.Tombstone }
 

@@ -55,7 +55,10 @@ func (s *Scan) Run(tx store.Reader) {
 
 // candidates may include places that the block does not have.
 func (s *Scan) candidates(tx store.Reader, b *block) places {
-	found := b.tombstones.complement()
+	found, wantsTombstones := b.tombstones.complement(), s.WantsTombstones(b.low, b.high)
+	if !wantsTombstones && b.tombstones != (places{}) {
+		found.unite(new(b.holding(tx, edited)))
+	}
 	for i, need := range s.Needs {
 		var met places
 		for _, spelling := range need {
@@ -70,7 +73,7 @@ func (s *Scan) candidates(tx store.Reader, b *block) places {
 			break
 		}
 	}
-	if s.WantsTombstones(b.low, b.high) {
+	if wantsTombstones {
 		found.unite(&b.tombstones)
 	}
 	return found

@@ -1,0 +1,126 @@
+package publish
+
+import (
+	"context"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/data/text"
+	"github.com/murmur-search/murmur/internal/disk/store"
+)
+
+// An edit is published as a post is, and also goes to the terms of the versions that it displaces.
+
+var (
+	errDeleted     = api.Errorf(api.ErrNotFound, "the post has been deleted")
+	errPostPending = api.Errorf(api.ErrConflict, "the post is still pending; wait, or cancel it and post again")
+	errPostUnknown = api.Errorf(api.ErrUnavailable, "too few replicas answer to find the post; try again")
+)
+
+// Revising is an edit, and the version of its post that it was made from.
+type Revising struct{ Edit, Base *posting.Record }
+
+// ComposeEdit makes the version of a post that has a text. If the newest has it already, it is that one.
+func (p *Publisher) ComposeEdit(
+	ctx context.Context, author posting.Signer, id posting.ID, to string,
+) (Revising, error) {
+	if err := text.CheckLabelled(to, nil); err != nil && to != "" { // which labels may allow
+		return Revising{}, api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	base, isNewest, err := p.NewestVersion(ctx, author.Key(), id)
+	switch {
+	case err != nil:
+		return Revising{}, err
+	case base.IsSetRecord():
+		return Revising{}, api.Errorf(api.ErrInvalid, "this post is part of a list, and cannot be edited")
+	case base.Text == to && isNewest && author.For == nil:
+		return Revising{base, base}, nil
+	}
+	edit, err := author.Edit(base, p.Stamp(), to)
+	if err != nil {
+		return Revising{}, api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	return Revising{edit, base}, nil
+}
+
+// NewestVersion returns that of a post which can be edited. isNewest says that it is pending here or that the network
+// has nothing later.
+func (p *Publisher) NewestVersion(
+	ctx context.Context, author posting.Key, id posting.ID,
+) (post *posting.Record, isNewest bool, err error) {
+	if id = p.Current(id); !id.By(author) {
+		return nil, false, api.Errorf(api.ErrForbidden, "the post is another identity's")
+	}
+	var pending *posting.Record
+	err = p.ownTasks(&id, func(_ []byte, _ task, record *posting.Record) bool {
+		pending = posting.Merge(pending, record)
+		return true
+	})
+	switch {
+	case err != nil:
+		return nil, false, err
+	case pending != nil && pending.IsOriginal():
+		return nil, false, errPostPending
+	case store.Peek(p.Store, func(tx store.Reader) bool { k, _ := keptIn(tx, id); return k.State == api.Deleted }):
+		return nil, false, errDeleted
+	}
+	found, sure := p.Find(ctx, shard.Author(author, shard.Posts), id)
+	switch post = posting.Merge(posting.Merge(pending, p.SavedPost(id)), found); {
+	case post == nil && sure:
+		return nil, false, errNoSuchPost
+	case post == nil:
+		return nil, false, errPostUnknown
+	case post.Kind != posting.Post:
+		return nil, false, errDeleted
+	}
+	return post, sure || post == pending, nil
+}
+
+// Revise publishes an edit.
+func (p *Publisher) Revise(ctx context.Context, r Revising) (api.State, error) {
+	if r.Edit.IsOriginal() {
+		return api.Saved, nil
+	}
+	t := task{Record: r.Edit.Raw}
+	if r.Edit.Supersedes(r.Base) {
+		t.Former = [][]byte{r.Base.Raw}
+	}
+	j, err := p.submit(t, r.Edit, Origin{}, nil)
+	if err != nil {
+		return "", err
+	}
+	state, err := j.await(ctx)
+	if state == api.Saved && j.subject.Kind != posting.Post {
+		return "", errDeleted
+	}
+	return state, err
+}
+
+// cancelEdit leaves the post as it was. An edit that may have gone out can only be followed by another.
+func (j *job) cancelEdit() error {
+	if j.mayBeMade() {
+		return errMayBeMade
+	}
+	return j.leaveOutbox(leaveNothing)
+}
+
+// dropEdit ends an edit whose post a purge has deleted. If the disk fails, the next attempt comes here again.
+func (j *job) dropEdit() {
+	_ = j.unlessDropped(func() error {
+		err := j.Store.Update(func(w store.Writer) error { return w.Delete(store.Outbox, j.key) })
+		if err == nil {
+			j.drop(errDeleted)
+		}
+		return err
+	})
+}
+
+// supersedes reports whether a receipt is for a later version than a record.
+func (k kept) supersedes(record *posting.Record) bool {
+	if k.State != api.Saved || !posting.IsEdit(k.Record) {
+		return false
+	}
+	edit, err := posting.Parse(k.Record)
+	return err == nil && edit.Supersedes(record)
+}

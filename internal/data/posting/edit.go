@@ -1,0 +1,115 @@
+package posting
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/base/network"
+)
+
+// An edit is a later version of a post, with the same ID. It is a post of format 4 with the field
+//
+//	the hash in the post's ID (12) | the time of the edit (8)
+//
+// and the post's own time. After its text, and outside its signature and sum, comes the signature of its retraction.
+// That is a tombstone of format 4, which deletes only the earlier versions:
+//
+//	nonce (8) | zeros (2) | the post's ID (32) | the edit's revision (16)
+//
+// The shards of the terms that an edit drops keep its retraction, so a later edit or delete need not find them again.
+const editFieldSize = 12 + 8
+
+// Revision orders the edits of one post: the edit's time, then its salt. It is zero in a post's first version.
+type Revision [16]byte
+
+// Time is when the edit was made, or zero for a first version.
+func (v Revision) Time() time.Time {
+	if v == (Revision{}) {
+		return time.Time{}
+	}
+	return time.UnixMicro(int64(v.order())).UTC()
+}
+
+func (v Revision) order() uint64 { return binary.BigEndian.Uint64(v[:]) }
+
+// follows reports whether a post with this ID can have the revision.
+func (v Revision) follows(id ID) bool {
+	return !id.IsCutoff() && id.Order() < v.order() && v.order() <= math.MaxInt64
+}
+
+// IsEdit reports whether the record is a later version of a post.
+func (r *Record) IsEdit() bool { return r.Kind == Post && r.Revision != Revision{} }
+
+// IsOriginal reports whether the record is a post's first version, which displaces nothing.
+func (r *Record) IsOriginal() bool { return r.Kind == Post && r.Revision == Revision{} }
+
+// IsRetraction reports whether the record is a tombstone that stands for an edit.
+func (r *Record) IsRetraction() bool { return r.Kind == Tombstone && r.Revision != Revision{} }
+
+// IsDelete reports whether the record is a tombstone that deletes every version.
+func (r *Record) IsDelete() bool { return r.Kind == Tombstone && r.Revision == Revision{} }
+
+// IsEdit is Record.IsEdit for a well-formed record that is not parsed.
+func IsEdit(raw []byte) bool {
+	isFour := len(raw) > flagsAt+signatureSize && Kind(raw[signatureSize]) == Post&^formatBits|formatFour
+	return isFour && raw[flagsAt]&hasEdit != 0
+}
+
+// Edit signs the version that follows one of the signer's posts. It has a new text, and the same labels and payload.
+func (s Signer) Edit(post *Record, at time.Time, text string) (*Record, error) {
+	order := max(OrderAt(at), post.ID.Order()+1, post.Revision.order()+1)
+	f, _ := readPost(post.Raw)
+	f.textRules, f.epoch, f.nonce = TextRules, 0, s.nonce()
+	f.edit = binary.BigEndian.AppendUint64(bytes.Clone(post.ID[20:]), order)
+	salt := hmac.New(sha256.New, s.saltKey())
+	salt.Write(slices.Concat(f.edit, []byte(text)))
+	f.body = slices.Concat(post.ID[:8], salt.Sum(nil)[:8], []byte(text))
+	edit, err := Parse(append(f.inFormatFour(s.Key()), make([]byte, signatureSize)...))
+	if err != nil || s.For != nil {
+		return edit, err
+	}
+	sign := func(r *Record) []byte { return network.Sign(s.Secret, r.Signed(s.Network)) }
+	return Parse(slices.Concat(sign(edit), edit.Raw[signatureSize:len(edit.Raw)-signatureSize], sign(edit.Retraction())))
+}
+
+// Retraction returns that of an edit.
+func (r *Record) Retraction() *Record {
+	raw := withExtra(header(Tombstone, r.Author), r.Nonce, nil)
+	copy(raw, r.Raw[len(r.Raw)-signatureSize:])
+	raw[signatureSize] = byte(Tombstone&^formatBits | formatFour)
+	retraction, _ := Parse(slices.Concat(raw, r.ID[:], r.Revision[:])) // the edit has passed the same checks
+	return retraction
+}
+
+// parseEdit ends the parsing of a post that has the field. A set is changed by records of its own.
+func (r *Record) parseEdit(f *postFields) bool {
+	copy(r.ID[20:], f.edit)
+	r.Revision = Revision(slices.Concat(f.edit[12:], f.body[8:16]))
+	return f.epoch == 0 && r.Revision.follows(r.ID) && !r.IsSetRecord()
+}
+
+func (r *Record) parseRetraction(body []byte) bool {
+	if len(body) != len(ID{})+len(Revision{}) {
+		return false
+	}
+	r.ID, r.Revision = ID(body), Revision(body[len(ID{}):])
+	return r.ID.By(r.Author) && r.Revision.follows(r.ID)
+}
+
+// revises is Supersedes for two versions of a post, of which one at least is an edit or a retraction.
+func (r *Record) revises(other *Record) bool {
+	switch {
+	case r.IsDelete() || other.IsDelete():
+		return r.IsDelete()
+	case r.Revision != other.Revision:
+		return bytes.Compare(r.Revision[:], other.Revision[:]) > 0
+	case r.Kind != other.Kind:
+		return r.Kind == Post
+	}
+	return bytes.Compare(r.Sum[:], other.Sum[:]) > 0
+}
