@@ -69,6 +69,9 @@ type Peer interface {
 	Search(ctx context.Context, request Request) (Answer[Post], error)
 	// Suggestions returns near queries that have results, best first. It ignores the request's Limit and Cursor.
 	Suggestions(ctx context.Context, request Request) ([]string, error)
+	// Completions returns a Query that is being typed with its last word, hashtag or name completed, best first.
+	// It returns within 50 ms with what it has, unless the request is Patient.
+	Completions(ctx context.Context, request Request) ([]string, error)
 	// Watch yields the newest matches of a request's Query, oldest first, and then what happens to those and
 	// to newer ones, until ctx ends. It goes on after an ErrUnavailable, and catches up.
 	Watch(ctx context.Context, request Request) iter.Seq2[Event, error]
@@ -212,7 +215,8 @@ type Request struct {
 	Unmuted bool
 	// Suggest is for Search alone. If nothing matches, the answer waits for its Suggestions.
 	Suggest bool
-	// Patient is for Search alone. It lets that take over 2 s on a link that is too slow or thin for an answer by then.
+	// Patient lets Completions wait for the network.
+	// It lets Search take over 2 s on a link that is too slow or thin for an answer by then.
 	Patient bool
 	// Resume is for Watch alone. It carries on a stream that has ended, and is the Since of its last EventCurrent.
 	Resume *time.Time

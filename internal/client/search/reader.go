@@ -34,6 +34,8 @@ type Config struct {
 	Rand *rand.Rand
 	// Weigh says what the map of heavy terms does of one.
 	Weigh func(shard.Term) heavy.Weight
+	// Terms returns the terms that the map lists, with their levels.
+	Terms func() map[string]byte
 	// Shown, if set, is told of each post that goes into an answer.
 	Shown func(*posting.Record)
 	// MayMissCrowd reports whether this peer would route by its own table to a term whose crowd it may not see.
@@ -62,6 +64,7 @@ type Reader struct {
 	learning   atomic.Bool
 	unnamed    nameQueue
 	trends     trends
+	prefetches prefetches
 
 	ctx     context.Context
 	cancel  context.CancelFunc

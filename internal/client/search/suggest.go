@@ -6,11 +6,10 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/data/text"
+	"github.com/murmur-search/murmur/internal/client/vocabulary"
 )
 
-// minSuggesting is the time that near queries get on a quick link. One that has a result mostly shows it in one round.
+// minSuggesting is the time that each round of near queries gets on a quick link.
 const minSuggesting = 500 * time.Millisecond
 
 // Suggestions returns the near queries that have results. There are none while the network is in trouble, or for a hot
@@ -20,26 +19,19 @@ func (r *Reader) Suggestions(ctx context.Context, request api.Request, me Me) ([
 	if err != nil || r.inTrouble() || r.relayed.seemedHotAnywhere(search.String()) {
 		return nil, err
 	}
-	within, cancel := r.inTime(ctx, min(max(stuckTrips*r.Endpoint.TypicalRTT(), minSuggesting), Deadline))
+	within, cancel := r.inTime(ctx, Deadline)
 	defer cancel()
-	count := func(term string) int { return r.Weigh(shard.Word(term)).Level }
-	near := text.Near(request.Query, count)
-	found := make([]bool, len(near))
-	var tries sync.WaitGroup
-	for i, query := range near {
-		tries.Go(func() {
-			page, _ := r.Posts(within, api.Request{Query: query, Limit: 1}, me) // one that fails is not suggested
-			found[i] = len(page.Results) > 0
-		})
-	}
-	tries.Wait()
-	var suggestions []string
-	for i, query := range near {
-		if found[i] {
-			suggestions = append(suggestions, query)
+	return vocabulary.Common(r.Terms()).Suggest(request.Query, func(tries []api.Request) []api.Answer[api.Post] {
+		round, cancel := context.WithTimeout(within, max(stuckTrips*r.Endpoint.TypicalRTT(), minSuggesting))
+		defer cancel()
+		answers := make([]api.Answer[api.Post], len(tries))
+		var searches sync.WaitGroup
+		for i, try := range tries {
+			searches.Go(func() { answers[i], _ = r.Posts(round, try, me) }) // one that fails shows nothing
 		}
-	}
-	return suggestions, ctx.Err()
+		searches.Wait()
+		return answers
+	}), ctx.Err()
 }
 
 // PostsOrSuggestions is Posts, and adds suggestions to an answer that calls for them, within the same 2 s.

@@ -1,21 +1,17 @@
 package text
 
 import (
-	"cmp"
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
-// MaxNear bounds the queries that Near returns, each of which costs a search.
-const MaxNear = 8
-
-// How likely a change is to be what was meant, before any counts are known.
+// How likely a rewording is to be what was meant.
 const (
 	likely = iota
 	possible
-	// onlyIfCounted is for guesses of which there are too many to try blindly.
-	onlyIfCounted
 )
 
 // A rewording is what may stand in place of a word.
@@ -24,42 +20,70 @@ type rewording struct {
 	odds  int
 }
 
-// An edit puts a rewording in place of the pieces from up to to.
-type edit struct {
-	rewording
-	from, to int
-	counted  bool
+// A Slot is the place of a word, a hashtag or a phrase that every match of a query has.
+type Slot struct {
+	// Word is folded.
+	Word          string
+	before, after string
 }
 
-// Near returns queries that differ from this one in a word, the likeliest first. The last lacks its commonest word.
-// count guesses how many posts have a term. It only orders them, and may know nothing.
-func Near(query string, count func(term string) int) (near []string) {
+// With returns the query with other words in the slot, or with none.
+func (s Slot) With(words string) string {
+	return strings.Join(slices.DeleteFunc([]string{s.before, words, s.after}, func(w string) bool { return w == "" }), " ")
+}
+
+// Rewordings returns other ways to write the slot's word, the likeliest first. They need no vocabulary.
+func (s Slot) Rewordings() (words []string) {
+	all := rewordings(s.Word)
+	slices.SortStableFunc(all, func(a, b rewording) int { return a.odds - b.odds })
+	for _, r := range all {
+		words = append(words, r.words)
+	}
+	return words
+}
+
+// Slots returns a query's slots, and the queries in which two neighbours have become one word.
+// A query with OR has none, since each change of it would be as many searches again.
+func Slots(query string) (slots []Slot, joined []string) {
+	if asked, err := ParseSearch(query); err != nil || len(asked) > 1 {
+		return nil, nil
+	}
 	pieces := cutPieces(query)
-	asked, err := ParseSearch(query)
-	if err != nil || len(asked) > 1 {
-		return nil // each try would be as many searches again
-	}
-	forms := []string{asked.String()}
-	try := func(e edit) {
-		changed := joinPieces(slices.Concat(pieces[:e.from], []piece{{typed: e.words}}, pieces[e.to:]))
-		if search, err := ParseSearch(changed); err == nil && !slices.Contains(forms, search.String()) {
-			near, forms = append(near, changed), append(forms, search.String())
+	places := requiredWords(pieces)
+	for n, i := range places {
+		slot := Slot{string(fold(nil, pieces[i].typed)), joinPieces(pieces[:i]), joinPieces(pieces[i+1:])}
+		if n > 0 && places[n-1] == i-1 {
+			if both := (Slot{slots[n-1].Word + slot.Word, slots[n-1].before, slot.after}); plainWord.MatchString(both.Word) {
+				joined = append(joined, both.With(both.Word))
+			}
 		}
+		slots = append(slots, slot)
 	}
-	words := requiredWords(pieces)
-	for _, e := range editsOf(pieces, words, count) {
-		if len(near) < MaxNear-min(len(words)-1, 1) {
-			try(e)
-		}
+	return slots, joined
+}
+
+// CutLastWord cuts what is being typed before its last word, #hashtag or @name, which it folds.
+// That is empty after a space, and in a filter's value, unless that is a name.
+func CutLastWord(typed string) (before, word string) {
+	before = strings.TrimRightFunc(typed, func(r rune) bool {
+		return r == '_' || unicode.In(r, unicode.Letter, unicode.Mark, unicode.Number)
+	})
+	sign, size := utf8.DecodeLastRuneInString(before)
+	if strings.ContainsRune("#＃@＠", sign) {
+		before = before[:len(before)-size]
 	}
-	if len(words) > 1 {
-		commonest := slices.MaxFunc(words, func(a, b int) int {
-			x, y := pieces[a].typed, pieces[b].typed
-			return cmp.Or(rarestCount(x, count)-rarestCount(y, count), len(y)-len(x))
-		})
-		try(edit{from: commonest, to: commonest + 1})
+	word = string(fold(nil, typed[len(before):]))
+	if lead := before[strings.LastIndexAny(before, " (")+1:]; strings.Trim(lead, `-"`) != "" &&
+		(!strings.HasPrefix(word, "@") || !strings.HasSuffix(strings.ToLower(lead), "from:")) {
+		return typed, ""
 	}
-	return near
+	return before, word
+}
+
+// IsWord reports whether a term, which may be a stranger's, is a query for itself and nothing else.
+func IsWord(term string) bool {
+	before, word := CutLastWord(term)
+	return before == "" && word == term && slices.Contains(Terms(term), term)
 }
 
 // requiredWords returns the places of the words and phrases that every match has. It stops at a negated group.
@@ -75,41 +99,6 @@ func requiredWords(pieces []piece) (places []int) {
 		}
 	}
 	return places
-}
-
-func editsOf(pieces []piece, words []int, count func(string) int) (edits []edit) {
-	for _, i := range words {
-		word := string(fold(nil, pieces[i].typed))
-		for _, r := range rewordings(word) {
-			edits = append(edits, edit{rewording: r, from: i, to: i + 1})
-		}
-		if slices.Contains(words, i+1) {
-			if joined := word + string(fold(nil, pieces[i+1].typed)); plainWord.MatchString(joined) {
-				edits = append(edits, edit{rewording: rewording{joined, possible}, from: i, to: i + 2})
-			}
-		}
-	}
-	for i := range edits {
-		edits[i].counted = rarestCount(edits[i].words, count) > 0
-	}
-	edits = slices.DeleteFunc(edits, func(e edit) bool { return e.odds == onlyIfCounted && !e.counted })
-	rank := func(e edit) int {
-		if e.counted && e.odds > likely {
-			return 2*e.odds - 1
-		}
-		return 2 * e.odds
-	}
-	slices.SortStableFunc(edits, func(a, b edit) int { return rank(a) - rank(b) })
-	return edits
-}
-
-func rarestCount(words string, count func(string) int) (least int) {
-	for i, term := range Terms(words) {
-		if i == 0 || count(term) < least {
-			least = count(term)
-		}
-	}
-	return least
 }
 
 func joinPieces(pieces []piece) string {
@@ -153,9 +142,6 @@ func rewordings(word string) (all []rewording) {
 	if start := beforeHyphen.FindStringSubmatch(word); start != nil {
 		cut := len(start[1] + start[2])
 		all = append(all, rewording{word[:cut] + "-" + word[cut:], possible})
-	}
-	for cut := 2; cut < len(word)-1; cut++ {
-		all = append(all, rewording{word[:cut] + "-" + word[cut:], onlyIfCounted})
 	}
 	return append(all, inflections(word)...)
 }

@@ -1,0 +1,104 @@
+// Package vocabulary says which words may have been meant by one that was typed. It knows the common terms of the
+// map of heavy terms, and the words of some posts. It does no I/O.
+package vocabulary
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/hbollon/go-edlib"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/text"
+)
+
+// A Change is how a word differs from the typed one. The likelier are less.
+type Change int
+
+// The changes.
+const (
+	// OneTypo is a letter that is wrong, missing or extra, or two that are swapped.
+	OneTypo Change = iota
+	// Reworded is another ending, a hyphen or a space.
+	Reworded
+	// Unfinished is a word that begins with the typed one.
+	Unfinished
+	TwoTypos
+	// Dropped is no word at all.
+	Dropped
+)
+
+// Shorter words than these are near too many others.
+const leastForOneTypo, leastForTwoTypos = 3, 6
+
+// Common has a level for each common term. A higher one is commoner.
+type Common map[string]byte
+
+// A Word is one that may have been meant.
+type Word struct {
+	Term   string
+	Change Change
+	// Authors counts those of the posts who have used it, so that one author's many posts weigh as one.
+	Authors int
+	Level   byte
+}
+
+// Compare puts the likelier word first.
+func Compare(a, b Word) int {
+	return cmp.Or(cmp.Compare(a.Change, b.Change), b.Authors-a.Authors, cmp.Compare(b.Level, a.Level),
+		len(a.Term)-len(b.Term), cmp.Compare(a.Term, b.Term))
+}
+
+// Corrections returns the words that are near a folded one, the likeliest first.
+func (c Common) Corrections(typed string, posts []api.Post) []Word {
+	letters := utf8.RuneCountInString(strings.TrimPrefix(typed, "#"))
+	if letters < leastForOneTypo {
+		return c.Completions(typed, posts)
+	}
+	return c.choose(typed, posts, func(term string) (Change, bool) {
+		typos := 3
+		if longer := utf8.RuneCountInString(term) - utf8.RuneCountInString(typed); max(longer, -longer) < typos {
+			typos = edlib.OSADamerauLevenshteinDistance(typed, term)
+		}
+		switch {
+		case typos == 1:
+			return OneTypo, true
+		case strings.HasPrefix(term, typed):
+			return Unfinished, true
+		}
+		return TwoTypos, typos == 2 && letters >= leastForTwoTypos
+	})
+}
+
+// Completions returns the longer words that begin with a folded one, the likeliest first.
+func (c Common) Completions(typed string, posts []api.Post) []Word {
+	return c.choose(typed, posts, func(term string) (Change, bool) { return Unfinished, strings.HasPrefix(term, typed) })
+}
+
+// choose offers hashtags for a hashtag, and plain words for a plain one.
+func (c Common) choose(typed string, posts []api.Post, judge func(term string) (Change, bool)) (words []Word) {
+	authors := map[string][]string{}
+	for term := range maps.Keys(c) {
+		authors[term] = nil
+	}
+	for _, post := range posts {
+		for _, term := range text.Terms(post.Text) {
+			if !slices.Contains(authors[term], post.Author) {
+				authors[term] = append(authors[term], post.Author)
+			}
+		}
+	}
+	for term, by := range authors {
+		if term == typed || strings.HasPrefix(term, "#") != strings.HasPrefix(typed, "#") {
+			continue
+		}
+		if change, near := judge(term); near && text.IsWord(term) {
+			words = append(words, Word{term, change, len(by), c[term]})
+		}
+	}
+	slices.SortFunc(words, Compare)
+	return words
+}
