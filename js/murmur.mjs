@@ -226,6 +226,14 @@ export class Gateway {
   suggestions = async (query) => (await this.#get("/v1/suggestions", { q: query, as: this.key })).suggestions;
 
   /**
+   * Lists what is being typed with its last word, hashtag or name completed, as the gateway says, best first.
+   * With patient, the gateway waits for the network.
+   * @type {(typed: string, options?: {patient?: boolean}) => Promise<string[]>}
+   */
+  completions = async (typed, { patient = false } = {}) =>
+    (await this.#get("/v1/completions", { q: typed, as: this.key, patient })).completions;
+
+  /**
    * Lists the hashtags that the gateway says are busy.
    * @type {() => Promise<{results: {tag: string, posts: number, authors: number}[], partial: boolean}>}
    */

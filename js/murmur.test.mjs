@@ -58,6 +58,7 @@ test("suggestions and busy hashtags are passed on", async () => {
   assert.ok(suggestions.some((near) => near.includes("come")));
   assert.deepEqual((await ann.search(query, { suggest: true })).suggestions, suggestions);
   assert.deepEqual((await ann.search(query)).suggestions, []);
+  assert.ok((await ann.completions(`from:${ann.key} co`, { patient: true })).includes(`from:${ann.key} come`));
   assert.ok(Array.isArray((await ann.trending()).results));
 });
 

@@ -11,4 +11,6 @@ func TestTrendingAndSuggestions(t *testing.T) {
 	}
 	reader.run(0, "#seacliff  3 posts, by 3 authors", "trending")
 	reader.run(0, "These have results: 'guillemots'", "search", "guillemot")
+	reader.run(0, "These have results: 'seacliff guillemots'", "search", "seacliff", "gullemots")
+	reader.run(0, "seacliff guillemots", "complete", "seacliff", "gu")
 }

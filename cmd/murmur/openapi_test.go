@@ -90,6 +90,7 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	call(200, "GET", "/v1/search?q=absent", "")
 	call(200, "GET", "/v1/search?q=wells", "")
 	call(200, "GET", "/v1/suggestions?q=ferries", "")
+	call(200, "GET", "/v1/completions?q=ferr", "")
 	call(200, "GET", "/v1/trending?limit=3", "")
 	call(200, "POST", "/v1/labels", `{"text": "hello @nobody"}`)
 	call(200, "GET", "/v1/search/live?q=well", "")

@@ -226,6 +226,27 @@ paths:
                   suggestions: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/completions:
+    get:
+      operationId: completions
+      summary: What is being typed, with its last word, hashtag or name completed, best first
+      parameters:
+        - {name: q, in: query, description: What has been typed so far. It need not be a whole query., schema: {type: string}}
+        - $ref: "#/components/parameters/me"
+        - $ref: "#/components/parameters/unmuted"
+        - {name: patient, in: query, description: Waits up to 2 s for the network instead of 30 ms., schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: The completed texts
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [completions]
+                properties:
+                  completions: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/trending:
     get:
       operationId: trending

@@ -105,7 +105,7 @@ func rootCommand() *cobra.Command {
 		upCommand(), nodeCommand(), markLatestCommand(), statusCommand(), inviteCommand(), peersCommand(), retireCommand(),
 		acceptLossCommand())
 	addGroup(root, "Use a running peer:",
-		searchCommand(), peopleCommand(), trendingCommand(),
+		searchCommand(), peopleCommand(), completeCommand(), trendingCommand(),
 		postCommand(), receiptCommand(), showCommand(), deleteCommand(), pendingCommand(), cancelCommand(),
 		confirmCommand(),
 		profileCommand(), identityCommand(), leaveCommand(), importCommand(), importsCommand(),

@@ -24,6 +24,7 @@ type inputs struct {
 var routeInputs = map[string]inputs{
 	"GET /v1/search":          {parameters: []string{"q", "limit", "cursor", "as", "unmuted", "suggest", "patient"}},
 	"GET /v1/suggestions":     {parameters: []string{"q", "as", "unmuted"}},
+	"GET /v1/completions":     {parameters: []string{"q", "as", "unmuted", "patient"}},
 	"GET /v1/trending":        {parameters: []string{"limit", "as", "unmuted"}},
 	liveRoute:                 {parameters: []string{"q", "as", "unmuted", "resume"}},
 	"GET /v1/people":          {parameters: []string{"q", "limit", "cursor", "as", "unmuted"}},

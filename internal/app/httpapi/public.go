@@ -9,7 +9,7 @@ import (
 // publicRoutes are the reads, and the writes that a caller signs. A route that is not listed is not served.
 var publicRoutes = []string{
 	searchRoute, "GET /v1/people", "GET /v1/profiles/{key}", "GET /v1/posts/{id}", "GET /v1/posts/{id}/content",
-	"GET /v1/suggestions", "GET /v1/trending", "POST /v1/writes/prepare", "POST /v1/writes",
+	"GET /v1/suggestions", "GET /v1/completions", "GET /v1/trending", "POST /v1/writes/prepare", "POST /v1/writes",
 }
 
 // Admit decides on a request before it is served. If it lets one in, done is called at its end.

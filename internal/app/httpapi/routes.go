@@ -23,6 +23,7 @@ func (h *handler) peerRoutes() map[string]Route {
 		"DELETE /v1/posts/{id}":            h.deletePost,
 		"GET /v1/search":                   paged(h.Peer.Search),
 		"GET /v1/suggestions":              h.suggestions,
+		"GET /v1/completions":              h.completions,
 		"GET /v1/trending":                 paged(h.Peer.Trending),
 		"PUT /v1/profile":                  withBody(h.setProfile),
 		"PATCH /v1/profile":                withBody(h.changeProfile),

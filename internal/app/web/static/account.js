@@ -74,6 +74,7 @@ export function summarize({ kind, query, shown, answer, suggestions, gaps, isHol
 function suggest(queries) {
   const line = byId("suggestions");
   if (line.dataset.queries === queries.join()) return;
+  if (line.contains(document.activeElement)) byId("summary").focus();
   line.dataset.queries = queries.join();
   line.replaceChildren(...(queries.length > 0 ? ["These have results:"] : []), ...queries.map((query) => searchLink(query, query, { dir: "auto" })));
 }

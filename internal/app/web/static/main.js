@@ -1,5 +1,6 @@
 // Connects to the peer, starts the parts of the page, and keeps an eye on the peer's health.
 import { call, explain, hasToken, setToken } from "./api.js";
+import { startCompletions } from "./completions.js";
 import { startCompose } from "./compose.js";
 import { byId, element, repeat, setText } from "./dom.js";
 import { loadIdentities } from "./identity.js";
@@ -68,6 +69,7 @@ async function checkPeer() {
   startMuteLists();
   startNetwork();
   startSearch();
+  startCompletions();
   startTrending();
 }
 
