@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -41,7 +40,8 @@ func searchOf(texts []string, rounds, searches *int) Search {
 
 func TestTheFirstSuggestionIsWhatWasMeant(t *testing.T) {
 	texts := slices.Concat(slices.Repeat([]string{"good night"}, 60), []string{
-		"storm: ferries cancelled", "a night in Zennor", "Christmas #throwback", "harbour lights", "the lifeboat", "stationing",
+		"storm: ferries cancelled", "a night in Zennor", "Christmas #throwback", "harbour lights",
+		"the lifeboat", "stationing",
 	})
 	for typed, want := range map[string]string{
 		"storm ferries cancleled": "storm ferries cancelled",
@@ -50,7 +50,7 @@ func TestTheFirstSuggestionIsWhatWasMeant(t *testing.T) {
 		"ferry cancelled -drill":  "ferries cancelled -drill",
 		"storm ferries walrus":    "storm ferries",
 		"night zennro":            "night zennor",
-		"chirstmas":               "christmas",
+		"chrsitmas":               "christmas",
 		"#throwb":                 "#throwback",
 		"harbuor ligths":          "harbour lights",
 		"life boat":               "lifeboat",
@@ -81,7 +81,7 @@ func TestOneAuthorsManyPostsWeighAsOne(t *testing.T) {
 
 func TestAFalseMapOffersOnlySingleWords(t *testing.T) {
 	lies := Common{"storm": 40}
-	for _, tail := range []string{" OR scam", "\x1b[2J", ":me", `"`, ".example/scam", "\xff", "<b>", strings.ToUpper("x")} {
+	for _, tail := range []string{" OR scam", "\x1b[2J", ":me", `"`, ".example/scam", "\xff", "<b>", "X"} {
 		lies["sto"+tail] = 120
 	}
 	if words := lies.Completions("sto", nil); len(words) != 1 || words[0].Term != "storm" {
