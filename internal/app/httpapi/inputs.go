@@ -26,6 +26,7 @@ var routeInputs = map[string]inputs{
 		"q", "limit", "cursor", "as", "unmuted", "suggest", "patient", "loose", "language",
 	}},
 	"GET /v1/suggestions":     {parameters: []string{"q", "as", "unmuted"}},
+	"GET /v1/completions":     {parameters: []string{"q", "as", "unmuted", "patient"}},
 	"GET /v1/trending":        {parameters: []string{"limit", "as", "unmuted"}},
 	liveRoute:                 {parameters: []string{"q", "as", "unmuted", "resume", "loose", "language"}},
 	"GET /v1/people":          {parameters: []string{"q", "limit", "cursor", "as", "unmuted"}},
