@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"io"
 	"os"
 
@@ -13,8 +14,29 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 )
 
-// withAuthor is withPeer for a command that acts as somebody. With --key, author signs in this process.
-func withAuthor(cmd *cobra.Command, run func(ctx context.Context, s *session, author api.Peer, args []string) error) *cobra.Command {
+// An authorCommand acts as somebody. With --key, author signs in this process.
+type authorCommand func(ctx context.Context, s *session, author api.Peer, args []string) error
+
+const newIdentityNote = `This made your identity, %s. Save its secret with 'murmur identity export > FILE'.
+If you have one on another device, add it with 'murmur identity import NAME < FILE' and use --as NAME.
+`
+
+// withAuthor is withKey for a command that may write. It says so if the peer has made its default identity for that.
+func withAuthor(cmd *cobra.Command, run authorCommand) *cobra.Command {
+	return withKey(cmd, func(ctx context.Context, s *session, author api.Peer, args []string) error {
+		if before, err := s.keyOf(ctx, api.DefaultIdentity); err == nil && before == "" {
+			defer func() {
+				if key, _ := s.keyOf(ctx, api.DefaultIdentity); key != "" {
+					fmt.Fprintf(s.notes, newIdentityNote, byline(key, ""))
+				}
+			}()
+		}
+		return run(ctx, s, author, args)
+	})
+}
+
+// withKey is withPeer with the flag --key.
+func withKey(cmd *cobra.Command, run authorCommand) *cobra.Command {
 	path := cmd.Flags().String("key", "", "act as the Ed25519 key in this PEM `file`, which the peer never sees")
 	cmd.MarkFlagsMutuallyExclusive("key", "as")
 	return withPeer(cmd, func(ctx context.Context, s *session, args []string) error {
@@ -33,9 +55,9 @@ func withAuthor(cmd *cobra.Command, run func(ctx context.Context, s *session, au
 	})
 }
 
-// withViewer is withAuthor for a search, in which a mistyped --as would show all whom the identity has muted.
-func withViewer(cmd *cobra.Command, run func(context.Context, *session, api.Peer, []string) error) *cobra.Command {
-	return withAuthor(cmd, func(ctx context.Context, s *session, me api.Peer, args []string) error {
+// withViewer is withKey for a search, in which a mistyped --as would show all whom the identity has muted.
+func withViewer(cmd *cobra.Command, run authorCommand) *cobra.Command {
+	return withKey(cmd, func(ctx context.Context, s *session, me api.Peer, args []string) error {
 		if flag := cmd.Flag("as"); flag.Changed {
 			if _, err := me.Mutes(ctx, flag.Value.String()); err != nil {
 				return err
