@@ -114,6 +114,22 @@ func TestMadeUpParentsCostAThreadFewLookups(t *testing.T) {
 	}
 }
 
+func TestALongThreadHasNoStandInsForItsEarlierReplies(t *testing.T) {
+	peer := scriptThread(api.Answer[api.Post]{})
+	query := "root:" + threadID("first") + " OR reply:" + threadID("first")
+	peer.setAnswer(query, api.Answer[api.Post]{Results: []api.Post{replyOf("late", "early")}, Next: new("2")})
+	peer.setAnswer(query+"2", api.Answer[api.Post]{Next: new("3")})
+	peer.setAnswer(query+"3", api.Answer[api.Post]{Next: new("4")})
+	peer.setAnswer(query+"4", api.Answer[api.Post]{Results: []api.Post{replyOf("early", "first")}})
+	page := openThread(t, peer)
+	page.showsTree("0 first", "1 late")
+	page.sees("#results .reply", "In reply to")
+	page.sees("#summary", "2 posts so far")
+	page.click("#more")
+	page.showsTree("0 first", "1 early", "2 late")
+	page.counts("#results .reply, #more", 0)
+}
+
 func TestAThreadSaysThatItIsPartialAndMends(t *testing.T) {
 	missing := []api.ShardAnswer{{Term: "root", State: api.Missing}}
 	peer := scriptThread(api.Answer[api.Post]{Partial: true, Shards: missing})

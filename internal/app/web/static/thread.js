@@ -175,7 +175,9 @@ export class Thread {
   draw() {
     if (!this.#answer && !this.#failure) return;
     const posts = [...this.#posts.values()].filter(({ id }) => !isDeleted(id)).sort((a, b) => Date.parse(a.time) - Date.parse(b.time));
-    const rows = posts.length > 0 ? treeOf(this.#first, posts.map(({ id }) => id), this.#parents) : [];
+    // Until the earlier replies are read, most parents are among those, and their stand-ins would fill the list.
+    const parents = this.#answer?.next ? new Map([...this.#parents].filter(([, id]) => this.#posts.has(id))) : this.#parents;
+    const rows = posts.length > 0 ? treeOf(this.#first, posts.map(({ id }) => id), parents) : [];
     this.#cards = new Map(rows.map((row) => [row.id, this.#cardOf(row)]));
     list.classList.remove("veiled");
     keepingPlace(list, () => {
@@ -200,8 +202,8 @@ export class Thread {
     card.dataset.depth = depth;
     card.style.setProperty("--indent", Math.min(depth, maxIndent));
     card.classList.toggle("opened", id === this.#opened);
-    // Down to maxIndent the tree itself shows what a post answers.
-    card.classList.toggle("placed", depth > 0 && depth < maxIndent);
+    // The link to a post's parent goes where the tree itself shows that.
+    card.classList.toggle("placed", depth === 1 ? this.#parents.get(id) === this.#first : depth > 1 && depth < maxIndent);
     return card;
   }
 }
