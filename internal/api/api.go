@@ -42,6 +42,8 @@ type Peer interface {
 	Publish(ctx context.Context, draft Draft) (Receipt, error)
 	// Receipt returns the current receipt of a post made on this peer.
 	Receipt(ctx context.Context, id string) (Receipt, error)
+	// Edit gives a saved post a new text, and returns Saved or Pending. It is safe to repeat.
+	Edit(ctx context.Context, id string, edit Edit) (State, error)
 	// Delete returns Saved or Pending. It is safe to repeat.
 	Delete(ctx context.Context, id, as string) (State, error)
 	// DeletePosts deletes all of an identity's posts, or those of one import. If that takes over 2 s it is
@@ -69,6 +71,9 @@ type Peer interface {
 	Search(ctx context.Context, request Request) (Answer[Post], error)
 	// Suggestions returns near queries that have results, best first. It ignores the request's Limit and Cursor.
 	Suggestions(ctx context.Context, request Request) ([]string, error)
+	// Completions returns a Query that is being typed with its last word, hashtag or name completed, best first.
+	// It returns within 50 ms with what it has, unless the request is Patient.
+	Completions(ctx context.Context, request Request) ([]string, error)
 	// Watch yields the newest matches of a request's Query, oldest first, and then what happens to those and
 	// to newer ones, until ctx ends. It goes on after an ErrUnavailable, and catches up.
 	Watch(ctx context.Context, request Request) iter.Seq2[Event, error]
@@ -216,7 +221,8 @@ type Request struct {
 	Loose bool
 	// Language is that of a Loose query, as a tag such as "pt-BR". English needs none.
 	Language string
-	// Patient is for Search alone. It lets that take over 2 s on a link that is too slow or thin for an answer by then.
+	// Patient lets Completions wait for the network.
+	// It lets Search take over 2 s on a link that is too slow or thin for an answer by then.
 	Patient bool
 	// Resume is for Watch alone. It carries on a stream that has ended, and is the Since of its last EventCurrent.
 	Resume *time.Time
@@ -273,6 +279,7 @@ type Post struct {
 	ID        string    `json:"id"`
 	Author    string    `json:"author"`
 	Time      time.Time `json:"time"`
+	Edited    time.Time `json:"edited,omitzero"`
 	Text      string    `json:"text"`
 	Labels    []string  `json:"labels,omitempty"`
 	Hashtags  []Span    `json:"hashtags,omitempty"`

@@ -1,5 +1,6 @@
 // Connects to the peer, starts the parts of the page, and keeps an eye on the peer's health.
 import { call, hasToken, setToken } from "./api.js";
+import { startCompletions } from "./completions.js";
 import { startCompose } from "./compose.js";
 import { byId, repeat } from "./dom.js";
 import { showOffline, showStatus } from "./health.js";
@@ -58,6 +59,7 @@ async function checkPeer() {
   startMuteLists();
   startNetwork();
   startSearch();
+  startCompletions();
   startTrending();
 }
 
