@@ -12,6 +12,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/app/httpapi"
+	"github.com/murmur-search/murmur/internal/app/web"
 )
 
 // ailingPeer has the problems and the pending writes that a test gives it.
@@ -56,6 +57,18 @@ func TestAnOutageIsOnePlainLine(t *testing.T) {
 	peer.problems.Store([]api.Problem{settling})
 	page.until(`document.querySelector("#peer-state.good") && !document.querySelector("#outage").innerText.trim()`)
 	page.counts("#problems li", 1)
+}
+
+func TestAnOpenDialogTellsOfAPeerThatHasGone(t *testing.T) {
+	server := must(httpapi.Listen(t.TempDir(), "127.0.0.1:0", httpapi.Config{Peer: &scriptedPeer{}, Page: web.Handler()}))
+	defer server.Close()
+	page := open(t, server.Client().PageURL()).onAPhone()
+	page.click("#open-compose")
+	page.fill("#draft", "half a thought")
+	server.Close()
+	page.until(`getComputedStyle(document.querySelector("dialog[open]"), "::before").content.includes("murmur page")`)
+	page.hasValue("#draft", "half a thought")
+	page.picture("offline-dialog")
 }
 
 func TestAnEmptyAnswerTellsOfPendingDeletes(t *testing.T) {

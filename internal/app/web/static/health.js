@@ -51,6 +51,8 @@ function show({ tone, label, line }, problems) {
   badge.className = `badge ${tone}`;
   setText(badge, label);
   setText(byId("outage-line"), line);
+  // An open dialog covers that line, and is where a member is likeliest to wait for a peer that has gone.
+  for (const dialog of document.querySelectorAll("dialog")) dialog.dataset.offline = label === "offline" ? line : "";
   byId("advice").hidden = byId("show-advice").hidden = problems.length === 0;
   if (drawn === JSON.stringify(problems)) return;
   drawn = JSON.stringify(problems);
