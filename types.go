@@ -36,6 +36,8 @@ type (
 	Edit = api.Edit
 	// EditOf is an Edit in a Write.
 	EditOf = api.EditOf
+	// Edited names a later version of a post.
+	Edited = api.Edited
 	// Purge asks for all of an identity's posts to be deleted, or those of one import.
 	Purge = api.Purge
 	// PurgeReceipt says how far a Purge has got.

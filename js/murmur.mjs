@@ -14,12 +14,16 @@ import {
   readPost,
   readProfile,
   readRecord,
+  retractionOf,
 } from "./records.mjs";
 import { fold } from "./words.mjs";
 
 /** @typedef {import("./records.mjs").Record} Record */
 /** @typedef {{signed: string, signature: string}} Signed in base64, as is every payload */
-/** @typedef {Signed & {id: string, author: string, time: string, text: string, labels: string[], payload: string}} Post */
+/**
+ * @typedef {Signed & {id: string, author: string, time: string, edited?: string, text: string, labels: string[],
+ *   payload: string}} Post
+ */
 /** @typedef {{username: string, display_name?: string, bio?: string, payload?: string}} ProfileDraft */
 /**
  * counters has one for each field, and version is the highest. merged are the other versions that fields are from.
@@ -289,17 +293,18 @@ export class Gateway {
    * The event "rejected" stands for a post that is left out.
    * @param {string} query
    * @param {{signal?: AbortSignal, resume?: string}} [options]
-   * @returns {AsyncGenerator<{event: string, post?: Post, id?: string, error?: object} & Span>}
+   * @returns {AsyncGenerator<{event: string, post?: Post, id?: string, edited?: true, error?: object} & Span>}
    */
   async *follow(query, { signal, resume } = {}) {
     const matches = matcher(query, this.key);
     const reply = request(this.#url("/v1/search/live", { q: query, as: this.key, resume }), { signal });
     let mayEnd = false;
     for await (const { event, data } of serverSentEvents(reply)) {
-      const [post] = event === "post" ? await this.#posts([data]) : [];
+      const given = event === "post" ? [data] : event === "edited" ? [data.post] : [];
+      const [post] = await this.#posts(given);
       const { id, since, until, only_late, error } = data;
       mayEnd = event === "error" && error?.code !== "unavailable";
-      if (event !== "post") yield { event, id, since, until, only_late, error };
+      if (given.length === 0) yield { event, id, since, until, only_late, error, ...(data.edited && { edited: true }) };
       else if (post && matches(post, await this.#bearersFor([post], matches))) yield { event, post };
       else yield { event: "rejected" };
     }
@@ -321,12 +326,26 @@ export class Gateway {
       (record) => {
         const post = readPost(record);
         const isTimely = Math.abs(Date.parse(post.time) - Number(time ?? Date.now())) <= (time ? 0 : clockSlackMs);
-        return (
-          post.text === text && record.labels.join(" ") === labels.join(" ") && record.payload === payload && isTimely
-        );
+        return !record.edit && post.text === text && carries(record, { labels, payload }) && isTimely;
       },
     );
     return { state: outcome.state, id: await postID(record) };
+  };
+
+  /**
+   * Gives one of the key's posts a new text. Its id, time, labels and payload stay.
+   * @type {(id: string, text: string) => Promise<Receipt>}
+   */
+  edit = async (id, text) => {
+    const { outcome } = await this.#write({ edit: { id, text } }, kinds.post, async (record) => {
+      const [post, { results, partial }] = [readPost(record), await withinTheRate(() => this.post(id))];
+      if (results.length === 0) {
+        throw new MurmurError({ code: partial ? "unavailable" : "not_found", message: "the post cannot be found" });
+      }
+      const isTimely = Math.abs(Date.parse(post.edited ?? "") - Date.now()) <= clockSlackMs;
+      return (await postID(record)) === id && post.text === text && carries(record, results[0]) && isTimely;
+    });
+    return { state: outcome.state, id };
   };
 
   /**
@@ -409,23 +428,25 @@ export class Gateway {
    * Signs nothing but the write that was asked for, and the key's permit for this gateway.
    * @param {object} write
    * @param {number} kind
-   * @param {(record: Record) => boolean} isAsAsked
+   * @param {(record: Record) => boolean | Promise<boolean>} isAsAsked
    */
   async #write(write, kind, isAsAsked) {
     if (!this.#secret) throw invalid("writing needs the option keys");
     const prepared = await this.#prepare(write);
     const signed = bytesOf(prepared.messages[0]);
     const record = this.#read(signed, kind);
-    if (record.author !== this.key || !isAsAsked(record)) {
+    if (record.author !== this.key || !(await isAsAsked(record))) {
       throw forged("asked for a signature of something else, or this device's clock is over an hour off");
     }
+    const own = prepared.messages.slice(0, messagesOf(write));
+    if (record.edit && own[1] !== base64Of(await retractionOf(signed))) throw forged("asked to retract something else");
     const outcome = await this.#submit(prepared);
     const second = this.#second;
     if (!second) return { outcome, signed, record };
     // The same record goes to the second under its own permit, so that one honest gateway is enough to save it.
     const { state } = await withinTheRate(async () => {
-      const [, ...permit] = (await second.#prepare(write)).messages;
-      return second.#submit({ ...prepared, messages: [prepared.messages[0], ...permit] });
+      const permit = (await second.#prepare(write)).messages.slice(own.length);
+      return second.#submit({ ...prepared, messages: [...own, ...permit] });
     }).catch(({ message }) => {
       const said = `the first gateway says ${outcome.state}, and the second has failed: ${message}`;
       throw new MurmurError({ code: "unconfirmed", message: said });
@@ -440,7 +461,7 @@ export class Gateway {
    */
   async #prepare(write) {
     const prepared = await this.#send("/v1/writes/prepare", { key: this.key, ...write });
-    const [, permit, ...others] = prepared.messages;
+    const [permit, ...others] = prepared.messages.slice(messagesOf(write));
     if (others.length > 0 || (permit !== undefined && !this.#isPermit(bytesOf(permit)))) {
       throw forged("asked for something other than this week's permit, and probably needs an upgrade");
     }
@@ -600,6 +621,13 @@ export class Gateway {
     return true;
   }
 }
+
+/** An edit has its retraction too. @type {(write: object) => number} */
+const messagesOf = (write) => ("edit" in write ? 2 : 1);
+
+/** @type {(record: Record, wanted: {labels: string[], payload: string}) => boolean} */
+const carries = (record, { labels, payload }) =>
+  record.labels.join(" ") === labels.join(" ") && record.payload === payload;
 
 /**
  * A write is pending until both gateways, if there are two, say the same of it.

@@ -84,6 +84,28 @@ test("a live search shows a post and its delete", async () => {
   assert.fail("the stream ended");
 });
 
+test("an edit keeps its post's id, and a gateway cannot have another signed", async () => {
+  const [old, word] = [`old${ann.key}`, `new${ann.key}`];
+  const both = await connect(url, { keys: await newKeys(), second: process.env.MURMUR_SECOND_GATEWAY });
+  const id = await saved(both.publish({ text: `${old} kept${ann.key}`, labels: ["lang:en"], payload: "AQI=" }));
+  const other = await saved(both.publish({ text: "other", labels: ["lang:en"], payload: "AQI=" }));
+  for await (const { event, post } of ann.follow(`kept${ann.key}`)) {
+    if (event === "post") assert.equal((await both.edit(id, `${word} kept${ann.key}`)).state, "saved");
+    if (event === "edited" && post?.id === id) break;
+  }
+  const [post] = (await ann.search(word)).results;
+  assert.deepEqual([post.id, post.payload, String(post.edited) > post.time], [id, "AQI=", true]);
+  assert.deepEqual((await ann.search(old)).results, []);
+  await assert.rejects(bob.edit(id, "mine"), { code: "forbidden" });
+
+  const body = JSON.stringify({ key: both.key, edit: { id: other, text: "again" } });
+  const { messages } = await (await honestFetch(`${url}/v1/writes/prepare`, { method: "POST", body })).json();
+  for (const swapped of [[0, 1], [1]]) {
+    lying(changing((reply) => reply.messages && swapped.forEach((i) => (reply.messages[i] = messages[i]))));
+    await assert.rejects(both.edit(id, "again"), { code: "forged" });
+  }
+});
+
 test("errors have the API's codes", async () => {
   await assert.rejects(ann.search(""), { code: "invalid" });
   await assert.rejects(ann.publish({ text: "x".repeat(501) }), { code: "invalid" });

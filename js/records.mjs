@@ -12,6 +12,7 @@ export const kinds = { post: 1, tombstone: 2, profile: 3, permit: 5 };
  * @property {Uint8Array} body
  * @property {Uint8Array} [hashed] a post in the earliest format that can hold it, from which its id derives
  * @property {number} [epoch] a post's
+ * @property {{hash: Uint8Array, time: Uint8Array, nonce: Uint8Array}} [edit] set in a later version of a post
  * @property {number[]} [counters] those of a profile's fields, unless all are the same
  */
 
@@ -82,7 +83,7 @@ export function readRecord(signed) {
 }
 
 /** The flags by which a post of format 4 names its fields. */
-const has = { epoch: 1, nonce: 2, payload: 4, labels: 8, unknown: 16 };
+const has = { epoch: 1, nonce: 2, payload: 4, labels: 8, edit: 16, unknown: 32 };
 
 /** The fields of formats 1 to 3. */
 const flagsOfFormat = [0, 0, has.nonce | has.payload, has.nonce | has.payload | has.labels];
@@ -95,6 +96,7 @@ function readPostFields(fields, format, author) {
   const nonce = flags & has.nonce ? fields.take(8) : new Uint8Array(8);
   const payload = flags & has.payload ? fields.sized() : new Uint8Array();
   const labels = flags & has.labels ? fields.sized() : new Uint8Array();
+  const edit = flags & has.edit ? { hash: fields.take(12), time: fields.take(8), nonce } : undefined;
 
   /** @type {(field: Uint8Array) => number[]} */
   const sized = (field) => [field.length >> 8, field.length & 255, ...field];
@@ -102,6 +104,7 @@ function readPostFields(fields, format, author) {
   const extras = [...(earliest >= 2 ? [...nonce, ...sized(payload)] : []), ...(earliest === 3 ? sized(labels) : [])];
   return {
     epoch,
+    edit,
     payload: base64Of(payload),
     labels: labels.length > 0 ? textOf(labels).split(" ") : [],
     body: fields.rest,
@@ -109,13 +112,31 @@ function readPostFields(fields, format, author) {
   };
 }
 
-/** @type {(record: Record) => {time: string, text: string}} */
-export function readPost({ body }) {
-  const fields = new Fields(body);
-  const microseconds = fields.number(8);
-  fields.take(8); // the salt
+/** @type {(bytes: Uint8Array) => string} */
+function timeOf(bytes) {
+  const microseconds = new Fields(bytes).number(8);
   const seconds = new Date(microseconds / 1000).toISOString().slice(0, "2000-01-01T00:00:00".length);
-  return { time: `${seconds}.${String(microseconds % 1e6).padStart(6, "0")}Z`, text: textOf(fields.rest) };
+  return `${seconds}.${String(microseconds % 1e6).padStart(6, "0")}Z`;
+}
+
+/** @type {(record: Record) => {time: string, text: string, edited?: string}} */
+export function readPost({ body, edit }) {
+  const fields = new Fields(body);
+  const time = timeOf(fields.take(16)); // and the salt
+  return { time, text: textOf(fields.rest), ...(edit && { edited: timeOf(edit.time) }) };
+}
+
+/**
+ * Returns the second message that the author of an edit signs, which deletes the post's earlier versions.
+ * @type {(signed: Uint8Array) => Promise<Uint8Array>}
+ */
+export async function retractionOf(signed) {
+  const record = readRecord(signed);
+  if (!record.edit) throw new RangeError("not an edit");
+  const head = signed.slice(0, authorAt + 32);
+  head[authorAt - 1] = (4 << 4) | kinds.tombstone;
+  const { nonce, time } = record.edit;
+  return Uint8Array.of(...head, ...nonce, 0, 0, ...(await idBytes(record)), ...time, ...record.body.subarray(8, 16));
 }
 
 const profileFields = /** @type {const} */ (["username", "display_name", "bio", "payload"]);
@@ -146,16 +167,19 @@ export function readProfile(...versions) {
 }
 
 /** @type {(post: Record) => Promise<string>} */
-export async function postID({ body, hashed = new Uint8Array(), epoch }) {
+export const postID = async (post) => idOf(await idBytes(post));
+
+/** @type {(post: Record) => Promise<Uint8Array>} */
+async function idBytes({ body, hashed = new Uint8Array(), epoch, edit }) {
   /** @type {(bytes: Uint8Array) => Promise<Uint8Array>} */
   const hash = async (bytes) => new Uint8Array(await crypto.subtle.digest("SHA-256", bytes.slice()), 0, 16);
-  let sum = await hash(hashed);
-  if (epoch) {
+  let sum = edit?.hash ?? (await hash(hashed));
+  if (epoch && !edit) {
     sum = await hash(Uint8Array.of(...sum, epoch >> 8, epoch & 255));
     sum.set([sum[0], sum[1], sum[2], sum[3] ^ (epoch >> 8), sum[4] ^ (epoch & 255)], 7);
   }
   const author = await hash(hashed.subarray(1, 33));
-  return idOf(Uint8Array.of(...body.subarray(0, 8), ...author.subarray(0, 12), ...sum.subarray(0, 12)));
+  return Uint8Array.of(...body.subarray(0, 8), ...author.subarray(0, 12), ...sum.subarray(0, 12));
 }
 
 /** @type {(signed: Uint8Array<ArrayBuffer>, signature: Uint8Array<ArrayBuffer>) => Promise<boolean>} */

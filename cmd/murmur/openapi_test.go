@@ -95,6 +95,10 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	call(200, "POST", "/v1/labels", `{"text": "hello @nobody"}`)
 	call(200, "GET", "/v1/search/live?q=well", "")
 	call(201, "POST", "/v1/posts", `{"text": "by default"}`)
+	call(201, "POST", "/v1/identities", `{"name": "editor"}`)
+	draft := call(201, "POST", "/v1/posts", `{"text": "a tpyo", "as": "editor"}`).ID
+	call(200, "PUT", "/v1/posts/"+draft, `{"text": "a typo", "as": "editor"}`)
+	call(200, "GET", "/v1/posts/"+draft+"/content", "")
 	call(403, "DELETE", "/v1/posts/"+id, "")
 	call(200, "DELETE", "/v1/posts/"+id+"?as=a", "")
 	call(200, "GET", "/v1/posts/"+id, "")

@@ -103,6 +103,24 @@ paths:
       responses:
         "200": {description: The receipt, content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
         default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: editPost
+      summary: Give a saved post a new text, from any of its author's devices. Safe to repeat.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [text]
+              additionalProperties: false
+              properties:
+                text: {type: string}
+                as: {type: string, default: default}
+      responses:
+        "200": {description: Saved, content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}}
+        "202": {description: Pending, content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deletePost
       summary: Delete a post, from any of its author's devices. Safe to repeat.
@@ -277,7 +295,7 @@ paths:
         "200":
           description: >-
             Server-sent events. The data of a `post` event is a Post, and that of an `error` event an Error. That of `deleted` has
-            an `id`. That of `skipped` has `since`, `until` and perhaps `only_late`, and that of `current` has `since`. A missing `since` is no bound.
+            an `id` and perhaps `edited`, and that of `edited` a `post`. That of `skipped` has `since`, `until` and perhaps `only_late`, and that of `current` has `since`. A missing `since` is no bound.
           content: {text/event-stream: {}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -376,12 +394,18 @@ paths:
           application/json:
             schema:
               type: object
-              description: Has exactly one of post, delete, profile and purge.
+              description: Has exactly one of post, edit, delete, profile and purge.
               required: [key]
               additionalProperties: false
               properties:
                 key: {$ref: "#/components/schemas/Key"}
                 post: {$ref: "#/components/schemas/Draft"}
+                edit:
+                  type: object
+                  required: [id, text]
+                  properties:
+                    id: {$ref: "#/components/schemas/PostID"}
+                    text: {type: string}
                 delete: {$ref: "#/components/schemas/PostID"}
                 profile: {$ref: "#/components/schemas/ProfileChange"}
                 purge:
@@ -805,6 +829,13 @@ components:
         request_id: {type: string, maxLength: 128, description: At most 128 bytes of UTF-8. A repeat with the same one makes no second post.}
         import: {type: string, maxLength: 128, description: At most 128 bytes of UTF-8. Names a batch that can be deleted as one. Only this peer knows it.}
         replaces: {type: array, items: {type: string}, description: "The ids of older versions, whose imports this post of an import joins."}
+        edit_of:
+          type: object
+          description: Makes this an exported edit, which so keeps its post's id. Counts only for a local identity's own id of this time.
+          required: [id, time]
+          properties:
+            id: {$ref: "#/components/schemas/PostID"}
+            time: {type: string, format: date-time, description: The export's edited.}
         unless_deleted: {type: boolean, description: Publish nothing if the author has deleted a post of this very time.}
         unless_deletes: {type: integer, minimum: 0, description: Publish nothing if the author has deleted at least this many posts of this very time.}
         minutes_match: {type: boolean, description: A time in whole minutes counts as that of any delete within its minute.}
@@ -835,7 +866,8 @@ components:
       required: [id, kind, key, as, since, waiting, cancellable]
       properties:
         id: {type: string, description: "What cancels it. For a post or a delete, the post's id, with .again for a post whose delete was cancelled."}
-        kind: {type: string, enum: [post, delete, profile, purge]}
+        kind: {type: string, enum: [post, edit, delete, profile, purge]}
+        post: {type: string, description: The id of the post that an edit is for.}
         key: {$ref: "#/components/schemas/Key"}
         as: {type: string, description: Empty if an app holds the key.}
         since: {type: string, format: date-time}
@@ -978,6 +1010,7 @@ components:
         id: {$ref: "#/components/schemas/PostID"}
         author: {$ref: "#/components/schemas/Key"}
         time: {type: string, format: date-time}
+        edited: {type: string, format: date-time, description: "When it got this text, if that is not its first."}
         text: {type: string}
         labels: {$ref: "#/components/schemas/Labels"}
         hashtags:

@@ -18,7 +18,7 @@ async function search(dir, query) {
 // The layout is under "Records" in docs/design/protocol.md.
 function contentOf(signed) {
   const kindAt = 22, headerBytes = 55, timeAndSaltBytes = 16;
-  const has = { epoch: 1, nonce: 2, payload: 4, labels: 8 };
+  const has = { epoch: 1, nonce: 2, payload: 4, labels: 8, edit: 16 };
   const format = signed[kindAt] >> 4;
   const earlier = { 1: 0, 2: has.nonce | has.payload, 3: has.nonce | has.payload | has.labels };
   const flags = earlier[format] ?? signed[headerBytes + 1];
@@ -30,6 +30,7 @@ function contentOf(signed) {
   };
   const payload = flags & has.payload ? nextField() : Buffer.alloc(0);
   const labels = flags & has.labels ? nextField().toString() : "";
+  if (flags & has.edit) end += 20;
   return { payload, labels, text: signed.subarray(end + timeAndSaltBytes) };
 }
 

@@ -123,6 +123,9 @@ type Draft struct {
 	DespiteDeletesOf []OtherPost `json:"despite_deletes_of,omitempty"`
 	// Payload is up to 512 bytes of the app's own, which are signed with the post and not searched.
 	Payload []byte `json:"payload,omitempty"`
+	// EditOf makes this an exported edit, which so keeps its post's id. It counts only for a local identity's own id of
+	// the draft's Time.
+	EditOf *Edited `json:"edit_of,omitempty"`
 	// RequestID makes a retry safe: on this peer, drafts with the same one and the same identity make one post.
 	RequestID string `json:"request_id,omitempty"`
 }

@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"cmp"
 	"encoding/base64"
 	"errors"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
@@ -17,9 +19,14 @@ import (
 type Native struct {
 	Labels  []string
 	Payload []byte
+	// An edited post's ID does not follow from its text.
+	ID     string
+	Edited time.Time
 }
 
-var nativeFields = []string{"format", "id", "author", "time", "text", "labels", "payload", "signed", "signature"}
+var nativeFields = []string{
+	"format", "id", "author", "time", "edited", "edited_at", "text", "labels", "payload", "signed", "signature",
+}
 
 func isNative(cells []cell) bool {
 	return plainName(norm.NFKC.String(cellNamed(cells, "format").value)) == api.ExportFormat
@@ -28,13 +35,17 @@ func isNative(cells []cell) bool {
 func (r *reader) fromNative(cells []cell) draft {
 	body, labels := cellNamed(cells, "text"), cellNamed(cells, "labels").unpacked()
 	payload, err := base64.StdEncoding.DecodeString(cellNamed(cells, "payload").value)
+	native := &Native{Labels: labels.values(), Payload: payload, ID: cellNamed(cells, "id").value}
+	edited := cmp.Or(cellNamed(cells, "edited").value, cellNamed(cells, "edited_at").value) // as a preview has it
 	switch {
+	case edited != "" && native.Edited.UnmarshalText([]byte(edited)) != nil:
+		return unreadable(`"edited" is an RFC 3339 time`)
 	case err != nil || len(payload) > posting.MaxPayload:
 		return unreadable("a payload is up to %d bytes, in base64", posting.MaxPayload)
 	case body.nested || !labels.nested && labels.value != "":
 		return unreadable(`"text" is a string, and "labels" a list`)
 	}
-	d := draft{text: body.value, time: cellNamed(cells, "time").value, native: &Native{labels.values(), payload}}
+	d := draft{text: body.value, time: cellNamed(cells, "time").value, native: native}
 	return r.screen(d, without(cells, nativeFields...))
 }
 

@@ -47,6 +47,9 @@ func printIndented(out io.Writer, s string) {
 func printPost(out io.Writer, post api.Post, username string) {
 	fmt.Fprintf(out, "%s  %s  %s\n", byline(post.Author, username), post.Time.Local().Format("2006-01-02 15:04"), text.Printable(post.ID))
 	printIndented(out, post.Text)
+	if !post.Edited.IsZero() {
+		fmt.Fprintln(out, "  edited", post.Edited.Local().Format("2006-01-02 15:04"))
+	}
 	printLabels(out, post.Labels)
 	printPayload(out, post.Payload)
 	fmt.Fprintln(out)

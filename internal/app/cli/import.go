@@ -139,7 +139,7 @@ func previewOf(post archive.Record) previewLine {
 	line := previewLine{Text: post.Text, Time: post.Time.In(post.Zone), ID: post.SourceID, Edited: post.Edited}
 	if post.Native != nil {
 		line.Format, line.Labels, line.Payload = api.ExportFormat, post.Native.Labels, post.Native.Payload
-		line.Author = post.Author
+		line.Author, line.ID, line.Edited = post.Author, post.Native.ID, post.Native.Edited
 	}
 	return line
 }

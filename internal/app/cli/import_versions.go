@@ -133,19 +133,21 @@ func sourceOf(post archive.Record) string { return cmp.Or(post.SourceID, post.Se
 func (s *survey) planNative(post archive.Record, there []api.Post) plan {
 	for _, other := range there {
 		native := &archive.Native{Labels: other.Labels, Payload: other.Payload}
-		if (archive.Record{Text: other.Text, Time: other.Time, Native: native}).Fingerprint() == post.Fingerprint() {
+		isSame := archive.Record{Text: other.Text, Time: other.Time, Native: native}.Fingerprint() == post.Fingerprint()
+		if isSame || other.ID == post.Native.ID && !other.Edited.IsZero() {
 			return plan{leftOut: alreadyThere, rival: other.ID}
 		}
 	}
 	return plan{draft: api.Draft{
 		Text: post.Text, Time: post.Time, Labels: post.Native.Labels, Payload: post.Native.Payload,
-		UnlessDeleted: s.heedsItsTime(post),
+		UnlessDeleted: s.heedsItsTime(post), EditOf: api.EditedAs(post.Native.ID, post.Native.Edited),
 	}}
 }
 
 // offerOf is a draft that publishes nothing, and makes a post a part of this import.
 func offerOf(post api.Post) api.Draft {
-	return api.Draft{Text: post.Text, Time: post.Time, Labels: post.Labels, Payload: post.Payload}
+	editOf := api.EditedAs(post.ID, post.Edited)
+	return api.Draft{Text: post.Text, Time: post.Time, Labels: post.Labels, Payload: post.Payload, EditOf: editOf}
 }
 
 // unmarkedVersions are a record's text and time, as this release and earlier ones read them.

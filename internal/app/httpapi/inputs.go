@@ -31,6 +31,7 @@ var routeInputs = map[string]inputs{
 	liveRoute:                 {parameters: []string{"q", "as", "unmuted", "resume", "loose", "language"}},
 	"GET /v1/people":          {parameters: []string{"q", "limit", "cursor", "as", "unmuted"}},
 	exportRoute:               {parameters: []string{"as"}},
+	"PUT /v1/posts/{id}":      {body: true},
 	"DELETE /v1/posts/{id}":   {parameters: []string{"as"}},
 	"DELETE /v1/profile":      {parameters: []string{"as"}},
 	"POST /v1/identities":     {body: true},

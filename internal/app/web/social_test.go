@@ -80,6 +80,8 @@ func TestASocialAppOnRealPeers(t *testing.T) {
 
 	t.Run("a thread with deletes", func(t *testing.T) { readAThreadWithDeletes(t, at(t, 6), network.Peers[7].Client()) })
 
+	t.Run("an edit", func(t *testing.T) { correctAPost(t, at(t, 3), at(t, 6), network.Peers[3].Client()) })
+
 	t.Run("a list of mutes", func(t *testing.T) {
 		publish(t, network.Peers[1], "cheap sandbags")
 		publish(t, network.Peers[2], "I am the warden")

@@ -37,7 +37,8 @@ func (a *Account) composePost(
 	if err == nil && epoch > post.ID.Epoch() {
 		post, err = author.Like(post).InEpoch(epoch).Post(d.Time, d.Text)
 	}
-	if err != nil || post.ID.Epoch() == 0 || d.Time.IsZero() || a.hasMade(post.ID) || a.purges.mayYetTake(post) {
+	if err != nil || post.IsEdit() || post.ID.Epoch() == 0 || d.Time.IsZero() || a.hasMade(post.ID) ||
+		a.purges.mayYetTake(post) {
 		return post, err
 	}
 	if first, err := author.Like(post).InEpoch(0).Post(d.Time, d.Text); err == nil && a.hasMade(first.ID) {

@@ -39,7 +39,11 @@ func (a *Account) publishAs(ctx context.Context, author posting.Signer, draft ap
 	if err := a.noteImport(draft, post); err != nil {
 		return api.Receipt{}, err
 	}
-	return a.post(ctx, post, origin)
+	receipt, err := a.post(ctx, post, origin)
+	if post.IsEdit() && errors.Is(err, api.ErrNotFound) { // a purge covers its id
+		return bareReceipt(post.ID, api.Deleted), nil
+	}
+	return receipt, err
 }
 
 func (a *Account) deletePost(ctx context.Context, encodedID, as string) (api.State, error) {

@@ -25,7 +25,7 @@ type Revising struct{ Edit, Base *posting.Record }
 func (p *Publisher) ComposeEdit(
 	ctx context.Context, author posting.Signer, id posting.ID, to string,
 ) (Revising, error) {
-	if err := text.CheckLabelled(to, nil); err != nil && to != "" { // which labels may allow
+	if err := text.CheckLabelled(to, nil); err != nil { // a text that is left out must not erase a reply's
 		return Revising{}, api.Errorf(api.ErrInvalid, "%w", err)
 	}
 	base, isNewest, err := p.NewestVersion(ctx, author.Key(), id)
@@ -42,6 +42,20 @@ func (p *Publisher) ComposeEdit(
 		return Revising{}, api.Errorf(api.ErrInvalid, "%w", err)
 	}
 	return Revising{edit, base}, nil
+}
+
+// asEdit signs an exported edit again. Under another key or date it is only a new post.
+func (p *Publisher) asEdit(author posting.Signer, post *posting.Record, of api.Edited) (*posting.Record, error) {
+	id, err := posting.ParseID(of.ID)
+	switch {
+	case err != nil || !id.By(post.Author) || id.Order() != post.ID.Order():
+		return post, err
+	case of.Time.After(p.Verifier.Now().Add(FutureSlack)):
+		return nil, posting.ErrFuture
+	}
+	first := *post
+	first.ID = id
+	return author.Edit(&first, of.Time, post.Text)
 }
 
 // NewestVersion returns that of a post which can be edited. isNewest says that it is pending here or that the network

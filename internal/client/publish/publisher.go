@@ -150,6 +150,9 @@ func (p *Publisher) Compose(author posting.Signer, draft api.Draft) (*posting.Re
 	}
 	author = author.InEpoch(p.EpochAt(author.Key(), draft.Time))
 	post, err := author.WithPayload(draft.Payload).WithLabels(draft.Labels).Post(draft.Time, draft.Text)
+	if err == nil && draft.EditOf != nil && author.For == nil {
+		post, err = p.asEdit(author, post, *draft.EditOf)
+	}
 	if err != nil {
 		return nil, api.Errorf(api.ErrInvalid, "%w", err)
 	}

@@ -65,8 +65,10 @@ func highestGap(tx store.Reader, span Span) (high posting.ID, found bool) {
 // draft is a block in the making.
 type draft struct {
 	block
-	ids  []posting.ID
-	rows []uint32
+	ids []posting.ID
+	// edits has the sum of each entry that is one, and else zeros. An ID does not tell a post's versions apart.
+	edits []posting.Sum
+	rows  []uint32
 }
 
 // draftFrom describes a span's highest entries. It takes in the blocks below them that fit whole, so small ones merge.
@@ -97,11 +99,12 @@ func (d *draft) add(id posting.ID, value shard.Value) bool {
 		}
 		if post.IsEdit() {
 			d.rows = append(d.rows, rowOf(edited, d.entries))
-			d.tombstones.add(d.entries)
 		}
-	} else if isTombstone(value) {
+	}
+	if mayHide(value) {
 		d.tombstones.add(d.entries)
 	}
+	d.edits = append(d.edits, editIn(value))
 	d.low, d.ids, d.entries = id, append(d.ids, id), d.entries+1
 	return len(d.rows) < maxRows
 }
@@ -109,7 +112,16 @@ func (d *draft) add(id posting.ID, value shard.Value) bool {
 // edited is a term that all edits have. They are listed as tombstones too, since one that does not match hides a post.
 var edited = shard.Word(" edited").Shard.Home
 
-func isTombstone(value shard.Value) bool { return posting.KindOf(value.Record()) == posting.Tombstone }
+func mayHide(value shard.Value) bool {
+	return posting.KindOf(value.Record()) == posting.Tombstone || posting.IsEdit(value.Record())
+}
+
+func editIn(value shard.Value) (sum posting.Sum) {
+	if posting.IsEdit(value.Record()) {
+		return value.Sum()
+	}
+	return sum
+}
 
 func (d *draft) encode() (values [parts][]byte) {
 	values[headPart] = d.head()
@@ -127,7 +139,8 @@ func (d *draft) put(w store.Writer, values [parts][]byte) error {
 	place := 0
 	same := eachEntry(w, d.at, d.low, d.high, func(id posting.ID, value shard.Value) bool {
 		place++
-		return place <= d.entries && d.ids[place-1] == id && d.tombstones.has(place-1) == isTombstone(value)
+		return place <= d.entries && d.ids[place-1] == id && d.tombstones.has(place-1) == mayHide(value) &&
+			d.edits[place-1] == editIn(value)
 	})
 	if !same || place < d.entries {
 		return ErrChanged

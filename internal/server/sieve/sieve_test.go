@@ -86,6 +86,14 @@ func (f *fixture) delete(id posting.ID) {
 	}
 }
 
+func (f *fixture) edit(id posting.ID) {
+	for _, author := range f.authors {
+		if post := f.entries[id].Record; id.By(author.Key()) && post.Kind == posting.Post {
+			f.put(must(author.Edit(post, noon, "storm "+f.word())))
+		}
+	}
+}
+
 func (f *fixture) drop(id posting.ID) {
 	delete(f.entries, id)
 	key := shard.KeyAt(storm.Home, id)
@@ -146,7 +154,7 @@ func (f *fixture) checkAnyScan() {
 		inSpan++
 		wanted := tombstones
 		if e := f.entries[id]; e.Record.Kind == posting.Post {
-			wanted = meets(e, s.Needs)
+			wanted = meets(e, s.Needs) || tombstones && e.Record.IsEdit()
 		}
 		if len(visited) > 0 && visited[0] == id {
 			visited = visited[1:]
@@ -178,6 +186,28 @@ func TestAScanMissesNothingWhileItsShardChanges(t *testing.T) {
 			f.checkAnyScan()
 			f.checkAnyScan()
 		}
+	}
+}
+
+func TestAScanMissesNoEditThatMatchesOrMayHideAPost(t *testing.T) {
+	f := newFixture(t, 1)
+	f.post(1500, 100_000, 4)
+	for _, id := range f.ids()[400:700] {
+		f.edit(id)
+	}
+	f.sieve(whole)
+	for range 30 {
+		f.checkAnyScan()
+	}
+}
+
+func TestNoBlockIsMadeOfAnEditThatHasBeenEditedMeanwhile(t *testing.T) {
+	f := newFixture(t, 1)
+	f.post(100, 100_000, 4)
+	id := f.anyID()
+	f.edit(id)
+	if _, _, err := Extend(overtaken{f.Store, func() { f.edit(id) }}, whole); !errors.Is(err, ErrChanged) {
+		t.Error(err)
 	}
 }
 

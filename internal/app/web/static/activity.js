@@ -13,15 +13,19 @@ byId("tray").showPopover();
 new ResizeObserver(() => document.documentElement.style.setProperty("--tray", `${byId("tray").offsetHeight}px`)).observe(byId("tray"));
 
 /** Adds a line about a subject, such as a post's text. Fill it in with show. */
-export function addActivity(subject) {
+export function addActivity(subject, onDismiss = () => {}) {
   const badge = element("span");
   const detail = element("span", { class: "detail" });
   const slot = element("span");
+  const end = () => {
+    dismiss(line);
+    onDismiss();
+  };
   const line = element("li", {},
     badge,
     element("span", { class: "about" }, element("bdi", { class: "subject" }, subject), detail),
     slot,
-    button("×", () => dismiss(line), { class: "plain", "aria-label": "Dismiss" }));
+    button("×", end, { class: "plain", "aria-label": "Dismiss" }));
   const list = byId("activity");
   list.prepend(line);
   let fading = 0;
@@ -44,7 +48,7 @@ export function addActivity(subject) {
     whilePending(check) {
       return repeat(pollMs, async () => line.isConnected && (await check().catch(() => "pending")) === "pending");
     },
-    dismiss: () => dismiss(line),
+    dismiss: end,
   };
 }
 

@@ -1,6 +1,7 @@
 // Draws one result.
 import { deletePost } from "./compose.js";
 import { button, count, element, searchLink, setText } from "./dom.js";
+import { editPost } from "./edit.js";
 import { followKeyButton, labelFor } from "./follows.js";
 import { ownerOf } from "./identity.js";
 import { isMuteList, labelLine } from "./labels.js";
@@ -45,14 +46,19 @@ function drawAction(card, result) {
   const owner = ownerOf(author);
   if (card.dataset.owner === owner?.name) return;
   const before = card.querySelector(".corner").lastElementChild;
-  if (before === document.activeElement) card.focus({ preventScroll: true });
+  if (before.contains(document.activeElement)) card.focus({ preventScroll: true });
   if (owner) {
     card.dataset.owner = owner.name;
-    before.replaceWith(result.id ? button("Delete", () => deletePost(result, owner), { class: "plain delete" }) : element("span", { class: "badge" }, "you"));
+    before.replaceWith(result.id ? ownActions(result, owner) : element("span", { class: "badge" }, "you"));
   } else {
     delete card.dataset.owner;
     before.replaceWith(muteButton(author));
   }
+}
+
+function ownActions(post, owner) {
+  const edit = post.text && button("Edit", () => editPost(post, owner), { class: "plain edit" });
+  return element("span", {}, edit, button("Delete", () => deletePost(post, owner), { class: "plain delete" }));
 }
 
 /** Stands for a person whom an answer leaves out because they are muted. */

@@ -132,11 +132,23 @@ export function draftButton(label, line, identity, { text, payload, labels }) {
     if (hasText() && !fitsDraft()) return showWaitingDraft(label);
     line.dismiss();
     setAuthor(identity);
-    setDraft([hasText() && draft.value, text].filter(Boolean).join("\n"));
+    const before = hasText() && draft.value;
+    setDraft([before, text].filter(Boolean).join("\n"));
     setAppData(payloadText(payload));
     setReply(labels ? { labels } : null);
     openCompose(identity);
+    if (before) showError(byId("compose-error"), "Its words have been added below your unsent draft from before.");
+    nameParent(labels);
   });
+}
+
+/** Finds the text of the post that a draft answers. @param {string[]} [labels] */
+async function nameParent(labels) {
+  const parent = labels?.find((label) => label.startsWith("reply:"))?.slice("reply:".length);
+  const answer = parent && (await call("GET", `/v1/posts/${parent}/content`).catch(() => null));
+  if (!answer?.results[0]?.text || !hasLabels(labels)) return;
+  keep("draft-reply", { about: answer.results[0].text, labels });
+  drawControls();
 }
 
 /** @returns {Identity} */
@@ -162,8 +174,9 @@ function drawControls() {
   const length = [...draft.value].length;
   const wait = Math.ceil((kept(retryAtOf(kept("draft-author") ?? chosenIdentity())) - Date.now()) / 1000);
   const reply = kept("draft-reply");
-  setText(byId("compose-title"), reply?.labels.some((label) => label.startsWith("reply:")) ? "Reply" : "New post");
-  setText(byId("replying-to"), reply?.about ? `To: ${reply.about}` : reply?.labels.join(" ") ?? "");
+  const isReply = reply?.labels.some((label) => label.startsWith("reply:"));
+  setText(byId("compose-title"), isReply ? "Reply" : "New post");
+  setText(byId("replying-to"), isReply ? `To: ${reply.about || "an earlier post"}` : reply?.labels.join(" ") ?? "");
   byId("replying").hidden = !reply;
   setText(byId("draft-length"), `${length} / ${maxChars}${length > maxChars ? `: ${count(length - maxChars, "character")} too many` : ""}`);
   byId("draft-length").classList.toggle("bad", length > maxChars);
@@ -281,7 +294,8 @@ async function follow(id, line, check) {
 
 /** Asks first. */
 export function deletePost(post, identity) {
-  confirmFirst({ question: "Delete this post for everyone?", about: post.text, verb: "Delete", identity }, async () => {
+  const note = "Any replies stay, without it. To correct it and keep them, use Edit.";
+  confirmFirst({ question: "Delete this post for everyone?", about: post.text, verb: "Delete", identity, note }, async () => {
     const line = addActivity(post.text);
     const show = (state) => {
       line.show(state, state === "pending" ? `The delete is not saved yet. ${pendingNote}` : "It is gone from every search within 10 s.");

@@ -3,7 +3,9 @@ import { replyTo } from "./compose.js";
 import { button, element, searchLink } from "./dom.js";
 import { followButton } from "./mutelists.js";
 
-/** @typedef {{id: string, author: string, text: string, labels?: string[]}} Post */
+/** @typedef {{id: string, author: string, text: string, labels?: string[], edited?: string}} Post */
+
+const moment = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
 /** @param {{labels?: string[]}} post @param {string} name @returns {string | undefined} */
 export const labelValue = ({ labels = [] }, name) => labels.find((label) => label.startsWith(`${name}:`))?.slice(name.length + 1);
@@ -31,5 +33,6 @@ export function labelLine(post) {
     button("Reply", () => replyTo(post.text, replyLabels(post)), { class: "plain answer" }),
     searchLink(root && root !== post.id ? `thread:${root}/${post.id}` : `thread:${post.id}`, "Thread", { class: "root" }),
     link("reply", "post:", "In reply to"),
-    link("quote", "post:", "Quoted post"));
+    link("quote", "post:", "Quoted post"),
+    post.edited && element("span", { class: "edited" }, `Edited ${moment.format(new Date(post.edited))}`));
 }

@@ -8,9 +8,10 @@ const lullMs = 3000;
 
 /**
  * Runs until signal ends it. newest is the time of the latest post shown.
+ * onEdited is given the new version only if that still matches.
  * onSkip is called when the stream leaves posts out, and onGap when a search would find those.
  */
-export async function keepFollowing(query, newest, signal, { onPost, onDeleted, onSkip, onGap }) {
+export async function keepFollowing(query, newest, signal, { onPost, onEdited, onDeleted, onSkip, onGap }) {
   const state = (text) => setText(byId("live-state"), text);
   let lull = 0;
   let isBehind = false;
@@ -31,7 +32,8 @@ export async function keepFollowing(query, newest, signal, { onPost, onDeleted, 
   };
   const handlers = {
     post: onPost,
-    deleted: ({ id }) => onDeleted(id),
+    edited: ({ post }) => onEdited(post.id, post),
+    deleted: ({ id, edited }) => (edited ? onEdited(id) : onDeleted(id)),
     skipped: (range) => range.only_late || skipped(),
     error: ({ error }) => fallBehind(`Live results may be missing: ${error.message}.`),
     current: ({ since }) => {

@@ -4,11 +4,12 @@ import { call, explain, isRefusal, whyFailed } from "./api.js";
 import { draftButton } from "./compose.js";
 import { noteCancelledDelete } from "./deleted.js";
 import { arrange, button, byId, count, element, setText, showError, unlessDoubled } from "./dom.js";
+import { keep, kept } from "./kept.js";
 import { fingerprint } from "./names.js";
 import { allPending, loadPending, pendingWrites, postOf } from "./outbox.js";
 import { editButton } from "./profile.js";
 
-const kinds = { post: "Post", delete: "Delete", profile: "Profile", purge: "Deletes" };
+const kinds = { post: "Post", edit: "Edit", delete: "Delete", profile: "Profile", purge: "Deletes" };
 const waits = {
   network: "waits for the network",
   rate: "waits for its turn under the posting rate",
@@ -25,7 +26,7 @@ const holds = {
   version: "is held, since the post may be a later edit of one that you deleted",
   profile: "is held, since another device has changed the same field, or removed the profile",
 };
-const confirmations = { post: "Publish", delete: "Delete", profile: "Save", purge: "Delete" };
+const confirmations = { post: "Publish", edit: "Save", delete: "Delete", profile: "Save", purge: "Delete" };
 const moment = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
 let rows = new Map(); // by what they say
@@ -33,6 +34,7 @@ const deciding = new Set(); // ids
 
 export function startPending() {
   document.addEventListener("outbox", draw);
+  for (const write of kept("taken-back") ?? []) lineFor(write).show("cancelled", "You have taken it back.");
   byId("open-pending").addEventListener("click", () => {
     setText(byId("pending-error"), "");
     byId("pending-dialog").showModal();
@@ -98,20 +100,26 @@ async function cancel(write) {
   deciding.delete(write.id);
 }
 
-/** A line in the tray that keeps the write's words within reach. */
+/** A line in the tray that keeps the write's words within reach, through a reload too. */
 function lineFor(write) {
-  const line = addActivity(describe(write));
+  const others = () => (kept("taken-back") ?? []).filter(({ id }) => id !== write.id);
+  const line = addActivity(describe(write), () => keep("taken-back", others()));
   const identity = { name: write.as || write.key, key: write.key, isOwn: !write.as };
   let action = null;
   if (write.kind === "post") action = draftButton("Edit again", line, identity, write);
   // The other fields are the version's before, which may have changed since.
   const named = (write.sets ?? []).map((field) => [field, write.profile[field] ?? ""]);
   if (named.length > 0 && !isRemoval(write)) action = editButton(line, identity, Object.fromEntries(named));
-  return { ...line, show: (state, text) => line.show(state, text, action) };
+  const show = (state, text) => {
+    if (action && state === "cancelled") keep("taken-back", [...others(), write]);
+    line.show(state, text, action);
+  };
+  return { ...line, show };
 }
 
 const cancelNotes = {
   post: "It is taken back. If it had partly gone out, it is gone from every search within 10 s.",
+  edit: "The post stays as it was.",
   delete: "The post stays.",
   profile: "This change will not be made.",
   purge: "It has stopped. The posts that it had reached stay deleted.",

@@ -228,6 +228,10 @@ export function trackProfile(line, identity, change, { key, state }) {
   const asSaved = (field, value) => (field === "username" ? value.trim().replace(/^@/, "") : value);
   const isIn = (profile) => Object.entries(change).every(([field, value]) => profile && (profile[field] ?? "") === asSaved(field, value));
   line.show(state, state === "pending" ? pendingNote : savedNote);
+  // A cancel on this page has a line of its own.
+  const isOurs = (write) => write.kind === "profile" && write.key === key && (change.remove ? !write.profile.username : isIn(write.profile));
+  const ending = new AbortController();
+  document.addEventListener("cancelled", ({ detail }) => isOurs(detail) && line.dismiss(), { signal: ending.signal });
   line.whilePending(async () => {
     await loadPending();
     if (state === "pending" && pendingProfiles(key).some(goesOn)) return "pending";
@@ -241,7 +245,7 @@ export function trackProfile(line, identity, change, { key, state }) {
     }
     if (isMade) line.show("saved", savedNote);
     else line.show("ended", "Your profile does not have this change. It was cancelled, or a later one took its place.", change.remove ? null : editButton(line, { ...identity, key }, change));
-  });
+  }).finally(() => ending.abort());
 }
 
 async function removeProfile(line, identity) {

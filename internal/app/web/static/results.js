@@ -371,7 +371,7 @@ export class Results {
 
   #cardOf(result) {
     const drawn = this.#cards.get(idOf(result));
-    const version = contentOf(result);
+    const version = result.edited ?? contentOf(result);
     if (drawn && (result.isMuted || drawn.dataset.version === version)) return renewCard(drawn, result);
     const card = (result.isMuted ? mutedCard : this.kind === "posts" ? postCard : profileCard)(result);
     card.dataset.version = version;
@@ -405,6 +405,10 @@ export class Results {
     this.#live = new AbortController();
     keepFollowing(this.#request().query, Date.parse(this.#results[0]?.time) || 0, this.#live.signal, {
       onPost: (post) => this.#arrive(post),
+      onEdited: (id, post = []) => {
+        this.#results = this.#results.flatMap((shown) => (shown.id === id ? post : shown));
+        this.draw();
+      },
       onDeleted: noteDeleted,
       onSkip: () => (this.#isSkipping = true),
       onGap: () => {

@@ -159,6 +159,7 @@ export class Thread {
         this.#add({ ...post, arrived: this.#posts.has(post.id) ? this.#posts.get(post.id).arrived : Date.now() });
         this.draw();
       },
+      onEdited: () => this.refresh(),
       onDeleted: noteDeleted,
       onSkip() {},
       onGap: () => this.refresh(),

@@ -9,6 +9,11 @@ export async function sendPost(identity, post) {
   return call("POST", "/v1/posts", { body: { ...post, as: keyOrName(identity) } });
 }
 
+export function sendEdit(identity, id, text) {
+  if (identity.isOwn) return writeWithKey(identity.key, { edit: { id, text } });
+  return call("PUT", `/v1/posts/${id}`, { body: { text, as: keyOrName(identity) } });
+}
+
 export function sendDelete(identity, id) {
   if (identity.isOwn) return writeWithKey(identity.key, { delete: id });
   return call("DELETE", `/v1/posts/${id}`, { query: { as: keyOrName(identity) } });
