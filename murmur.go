@@ -142,7 +142,7 @@ func start(ctx context.Context, cfg Config, host *node.Node) (*Peer, error) {
 func (cfg Config) resolve() (inner node.Config, listen *net.UDPAddr, err error) {
 	inner = node.Config{
 		Work: cfg.Work, ClientOnly: cfg.ClientOnly, UploadBitsPerSecond: cfg.UploadBitsPerSecond, Unanswered: cfg.Unanswered, Log: cfg.Log,
-		Closed: cfg.Closed,
+		Closed: cfg.Closed, Version: node.Version(),
 	}
 	if cfg.Dir == "" {
 		return inner, nil, api.Errorf(ErrInvalid, "a peer needs a folder")

@@ -1149,6 +1149,7 @@ components:
         peer: {type: string, pattern: "^[0-9a-f]{64}$"}
         address: {type: string}
         presence: {type: string, enum: [present, missing, retiring, retired]}
+        version: {type: string, description: "Its program's, by its own word, if it is present and answers within a second."}
 
     Retirement:
       type: object

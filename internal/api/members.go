@@ -6,6 +6,8 @@ type Member struct {
 	Peer     string   `json:"peer"`
 	Address  string   `json:"address"`
 	Presence Presence `json:"presence"`
+	// Version is its program's, if it is present and has said so in time.
+	Version string `json:"version,omitempty"`
 }
 
 // Presence says whether a member takes part in the network.

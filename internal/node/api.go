@@ -24,6 +24,8 @@ type Config struct {
 	Conn      transport.PacketConn
 	Join      []netip.AddrPort
 	Advertise netip.AddrPort
+	// Version names the program. A peer without one, as in a simulation, asks for nobody's.
+	Version string
 	// JoinNames add to Join, and AdvertiseName stands in for Advertise.
 	JoinNames     []Name
 	AdvertiseName Name

@@ -31,10 +31,15 @@ func (n *Node) Peers(ctx context.Context) ([]api.Member, error) {
 		return nil, api.Errorf(api.ErrUnavailable, "this peer keeps no list of members, and %w", err)
 	}
 	var members []api.Member
+	var peers []peerid.Peer
 	for _, e := range roster.Entries {
 		if presence, valid := presences[e.Presence]; valid {
 			members = append(members, api.Member{Peer: e.Peer.ID.String(), Address: e.Peer.Addr.String(), Presence: presence})
+			peers = append(peers, e.Peer)
 		}
+	}
+	if n.cfg.Version != "" {
+		n.askVersions(ctx, members, peers)
 	}
 	return members, nil
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/app/httpapi"
 	"github.com/murmur-search/murmur/internal/data/text"
+	"github.com/murmur-search/murmur/internal/node"
 )
 
 // The exit codes, by which scripts tell "nothing matches" (0) from "could not ask".
@@ -26,9 +26,6 @@ const (
 	exitUnavailable = 3
 	exitRateLimited = 4
 )
-
-// version is set by the linker in a release. Other builds report their module's version.
-var version string
 
 // Run carries out one command line, without the program's name, and returns the exit code.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
@@ -97,7 +94,7 @@ func rootCommand() *cobra.Command {
 		Example: `  murmur up                        # a local network with sample posts
   murmur post "Hello, #murmur"     # in another terminal
   murmur search '#murmur'`,
-		Version:       buildVersion(),
+		Version:       node.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -119,13 +116,6 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 		cmd.GroupID = title
 		root.AddCommand(cmd)
 	}
-}
-
-func buildVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		return info.Main.Version
-	}
-	return version
 }
 
 // shownError is a failure whose account is already on standard output, as JSON if asked for.

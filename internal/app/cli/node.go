@@ -17,6 +17,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/app/localnet"
 	"github.com/murmur-search/murmur/internal/base/network"
+	"github.com/murmur-search/murmur/internal/node"
 )
 
 const (
@@ -105,7 +106,8 @@ func (f *nodeFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return unlessInterrupted(ctx, err)
 	}
-	log.Info("peer started", "version", buildVersion(), "dir", f.config.Dir, "listen", peer.Addr(), "api", server.Client().Address())
+	log.Info("peer started", "version", node.Version(), "dir", f.config.Dir,
+		"listen", peer.Addr(), "api", server.Client().Address())
 	if gateway := peer.GatewayAddr(); gateway.IsValid() {
 		log.Info("gateway started", "gateway", gateway)
 	}

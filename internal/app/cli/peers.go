@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -32,7 +33,8 @@ func (s *session) printMembers(members []api.Member) {
 	for _, presence := range []api.Presence{api.MemberPresent, api.MemberRetired, api.MemberRetiring, api.MemberMissing} {
 		for _, m := range members {
 			if m.Presence == presence {
-				fmt.Fprintf(table, "%s\t%s\t%s\n", text.Printable(m.Peer), text.Printable(m.Address), presence)
+				state := strings.TrimSpace(string(presence) + "\t" + strings.Join(strings.Fields(text.Printable(m.Version)), " "))
+				fmt.Fprintf(table, "%s\t%s\t%s\n", text.Printable(m.Peer), text.Printable(m.Address), state)
 			}
 		}
 	}

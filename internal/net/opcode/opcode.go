@@ -67,12 +67,14 @@ const (
 
 	Unsettled uint8 = 222
 	Carry     uint8 = 224
+	Version   uint8 = 232
 )
 
 // names does not compile if two methods share a code.
 var names = [256]string{
 	Unsettled: "unsettled",
 	Carry:     "carry",
+	Version:   "version",
 
 	Pair:     "pair",
 	Ping:     "ping",
