@@ -11,7 +11,7 @@ import { endsHashtag, isGershayim, letter, read, symbol, tagEnd, unspaced } from
 /**
  * The demands that a query's token makes on what stands before and after it in a post.
  * @typedef {{sign?: string, noServer?: boolean, hostStart?: boolean, wholeHost?: boolean, hyphen?: boolean}} Before
- * @typedef {{suffix?: string, hostEnd?: boolean, hashtagEnd?: boolean}} After
+ * @typedef {{suffix?: string, hostEnd?: boolean, hashtagEnd?: boolean, isOpen?: boolean, isTagOpen?: boolean}} After
  * @typedef {Token & {before: Before, after: After, choice?: {length: number, others: Wanted[][]}}} Wanted
  */
 
@@ -38,8 +38,8 @@ const namesServer = (chars, i) => chars[i] === "@" && chars.slice(i, tagEnd(char
 /** @type {(reading: Reading) => Wanted[]} */
 const undemanding = ({ tokens }) => tokens.map((token) => ({ ...token, before: {}, after: {} }));
 
-/** @type {(body: string) => Wanted[]} */
-function patternOf(body) {
+/** @type {(body: string, isQuoted: boolean) => Wanted[]} */
+function patternOf(body, isQuoted) {
   const reading = read(body);
   const [{ chars }, tokens] = [reading, undemanding(reading)];
   tokens.forEach((token, i) => {
@@ -55,6 +55,9 @@ function patternOf(body) {
     [before.hostStart, after.hostEnd] = [i === host.first, i === host.last];
     before.hyphen = host.isCertain && i > host.first && i < host.last && /^-+\p{ASCII}/u.test(token.gap[0] + text);
   });
+  if (isQuoted || !/^[^"*]*[\p{L}\p{M}\p{N}]\*$/u.test(body)) return tokens;
+  tokens[tokens.length - 1].after = { isOpen: true };
+  for (const token of tokens) token.after.isTagOpen = token.tagEnd === chars.length - 1;
   return tokens;
 }
 
@@ -69,14 +72,18 @@ function split(tokens) {
   return parts;
 }
 
-/** Drops a link's scheme, "www." and trackers. @type {(tokens: Wanted[], body: string) => Wanted[]} */
+/** Drops a link's scheme, "www.", fragment and trackers. @type {(tokens: Wanted[], body: string) => Wanted[]} */
 function bareLink(tokens, body) {
   let start = Number(hasSchemeAt(tokens, 0));
   if (!tokens[start].before.hostStart) return tokens;
   const rest = tokens.slice(start + 1);
   if (tokens[start].text === "www" && rest[0]?.gap === "." && hostAround(rest, 0).isDotted) start++;
   if (start > 0) Object.assign(tokens[start].before, { hostStart: true, wholeHost: true });
-  const untracked = [...body.replace(/(?:[?&](?:utm_\w+|fbclid|gclid|igshid)=[^& ]*)+$/, "")].length;
+  const bare = body
+    .replace(/(\/[^ #,]*)#[^ /!][^ ]*$/, "$1")
+    .replace(/(?:[?&](?:utm_\w+|\w+clid|igsh|igshid|si|feature|ref_src|mc_[ce]id)=[^& ]*)+$/, "")
+    .replace(/(\/status\/\d+)(?:[?&][st]=[^& ]*)+$/, "$1");
+  const untracked = [...bare].length;
   return tokens.slice(start).filter((token) => token.start <= untracked || tokens[start].start >= untracked);
 }
 
@@ -108,8 +115,8 @@ function isToken(wanted, post, j) {
   const [{ text, tag, before, after }, { chars, tokens }] = [wanted, post];
   const got = tokens[j];
   return (
-    text === got.text &&
-    (!tag || tag === got.tag) &&
+    (after.isOpen ? got.text.startsWith(text) : text === got.text) &&
+    (!tag || (after.isTagOpen ? got.tag.startsWith(tag) : tag === got.tag)) &&
     (!before.sign || before.sign === chars[got.start - 1]) &&
     (!after.suffix || after.suffix === suffixOf(chars, got)) &&
     !(before.noServer && namesServer(chars, got.tagEnd)) &&
@@ -141,15 +148,16 @@ function goesOn(wanted, i, post, j) {
 const isIn = (wanted, post) => post.tokens.some((_, j) => goesOn(wanted, 0, post, j));
 
 /** An exclusion goes by the spelling that was typed. @type {(clause: Clause) => (post: Readings) => boolean} */
-export function isExcludedIn({ body }) {
-  const wanted = patternOf(body.replaceAll(tie, ""));
+export function isExcludedIn({ body, isQuoted }) {
+  const wanted = patternOf(body.replaceAll(tie, ""), isQuoted);
   return ({ first }) => isIn(wanted, first);
 }
 
 /** @type {(clause: Clause) => (post: Readings) => boolean} */
 export function isRequiredIn({ body: tied, isQuoted }) {
   const body = tied.replace(/[#@][^ ]*/g, (tag) => tag.replaceAll(tie, ""));
-  const parts = (isQuoted ? [patternOf(body)] : split(patternOf(body))).map((part) => withChoices(bareLink(part, body)));
+  const whole = patternOf(body, isQuoted);
+  const parts = (isQuoted ? [whole] : split(whole)).map((part) => withChoices(bareLink(part, body)));
   return ({ first, unversioned, second }) =>
     parts.every(
       (part) =>

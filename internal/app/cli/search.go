@@ -30,7 +30,7 @@ func searchCommand() *cobra.Command {
 		Short: "Find the newest posts that hold all the words",
 		Long: `Find the newest posts that hold all the words, whatever their case.
 
-A query may hold words, #hashtags, "a phrase", -word, since:DATE and until:DATE (or after:
+A query may hold words, #hashtags, "a phrase", -word, pre*, since:DATE and until:DATE (or after:
 and before:), from:me, up to 1,000 from:KEY and 16 from:@name, and labels: reply:ID, root:ID,
 quote:ID, to:KEY, to:me, lang:TAG and has:WORD. A minus sign also leaves out an author or a label.
 Join them with OR, AND, NOT and parentheses. OR binds tighter than a space.

@@ -22,7 +22,11 @@ var (
 	// Other endings of two letters are countries'.
 	fileEndings = strings.Fields("js ts py rb rs go sh md cs gz db")
 
-	trackers = regexp.MustCompile(`([?&](utm_\w+|fbclid|gclid|igshid)=[^& ]*)+$`)
+	// The first group of each of these is an end of a link that does not make it another one.
+	// A fragment that begins with / or ! names a page of an app.
+	fragment = regexp.MustCompile(`/[^ #,]*(#[^ /!][^ ]*)$`)
+	trackers = regexp.MustCompile(`((?:[?&](?:utm_\w+|\w+clid|igsh|igshid|si|feature|ref_src|mc_[ce]id)=[^& ]*)+)$`)
+	ofTweet  = regexp.MustCompile(`/status/\d+((?:[?&][st]=[^& ]*)+)$`)
 )
 
 func isHyphens(gap []byte) bool { return len(gap) > 0 && len(bytes.Trim(gap, "-")) == 0 }
@@ -77,8 +81,8 @@ func (p pattern) markHosts() {
 	}
 }
 
-// bareLink drops from a pattern that is a link what does not make it another one: the scheme, "www."
-// and the parameters that only say where it was shared.
+// bareLink drops from a pattern that is a link what does not make it another one: the scheme, "www.",
+// the fragment and the parameters that only say where it was shared.
 func (p pattern) bareLink() pattern {
 	start := 0
 	if p.hasSchemeAt(0) {
@@ -94,9 +98,13 @@ func (p pattern) bareLink() pattern {
 		p.tokens[start].edges |= hostStart | wholeHost
 	}
 	p.tokens = p.tokens[start:]
-	if at := trackers.FindIndex(p.folded); at != nil && p.tokens[0].start < at[0] {
-		p.tokens = p.tokens[:len(p.tokens)-countFrom(p.tokens, at[0])]
+	link := p.folded
+	for _, end := range []*regexp.Regexp{fragment, trackers, ofTweet} {
+		if at := end.FindSubmatchIndex(link); at != nil && p.tokens[0].start < at[2] {
+			link = link[:at[2]]
+		}
 	}
+	p.tokens = p.tokens[:len(p.tokens)-countFrom(p.tokens, len(link))]
 	return p
 }
 

@@ -22,10 +22,25 @@ var kindCases = []struct {
 	{".NET", []string{"on .NET 8", "ASP.NET"}, []string{"a fishing net", "The end. Net gain"}},
 	{"...and", []string{"salt and"}, nil},
 
+	// Prefixes
+	{"storm flo*", []string{"storm flo", "Floods, storm", "#flooding storm", "storm l'flotte"}, []string{"storm fl", "storm reflow", "flood"}},
+	{"storm #flo*", []string{"storm #flood", "storm #flo_od"}, []string{"storm flood", "storm #reflow"}},
+	{"storm #flo_o*", []string{"storm #flo_od"}, []string{"storm #flood_o"}},
+	{"storm -flo*", []string{"storm reflow"}, []string{"storm floods"}},
+	{"storm covid-1*", []string{"covid-19 storm"}, []string{"covids-19 storm", "covid-29 storm"}},
+	{"storm,É*", []string{"storm école", "storm ebb"}, []string{"storms ebb"}},
+	{`storm "flo*" *ebb*`, []string{"storm flo ebb"}, []string{"storm flood ebb", "storm flo ebbs"}},
+
 	// Links and hosts
 	{"www.tides.example", []string{"https://tides.example/a", "www.tides.example", "TIDES.example."}, []string{"maps.tides.example", "no-tides.example"}},
 	{"http://tides.org/a/", []string{"https://www.tides.org/a", "tides.org/a"}, []string{"https://tides.org/b"}},
 	{"https://tides.org/a?utm_source=x&fbclid=1", []string{"https://tides.org/a"}, nil},
+	{"https://tides.org/a-1?si=z&utm_source=x#top", []string{"tides.org/a-1?si=y", "tides.org/a-1#end"}, []string{"tides.org/a"}},
+	{"tides.org/a?v=1&feature=share", []string{"tides.org/a?v=1"}, []string{"tides.org/a?v=2"}},
+	{"tides.org/ana/status/1?s=20&t=x", []string{"tides.org/ana/status/1"}, []string{"tides.org/ana/status/2"}},
+	{"tides.org/?s=ebb", nil, []string{"tides.org/?s=flood"}},
+	{"tides.org/#/ebb", []string{"tides.org/#/ebb"}, []string{"tides.org/#/flood"}},
+	{`"tides.org/a #ebb"`, []string{"tides.org/a #ebb"}, []string{"tides.org/a"}},
 	{"tides.org", []string{"https://maps.tides.org", "me@tides.org", "a tides.org-based map", "see tides.org.Then go"},
 		[]string{"low-tides.org", "https://tides.org.evil.example/", "tides.org.uk", "http://tides.org-x.lol", "xn--tides.org"}},
 	{"low-tides.org", []string{"www.low-tides.org"}, []string{"low tides.org", "low.tides.org", "very-low-tides.org"}},

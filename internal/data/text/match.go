@@ -15,6 +15,8 @@ const maxSyllableTerms = 8
 type pattern struct {
 	reading
 	choices []respelling
+	// isPrefix says that a post's word may go on after the last token.
+	isPrefix bool
 }
 
 func newPattern(folded string) pattern {
@@ -66,7 +68,7 @@ func (q *Query) match(text string, work *Work) bool {
 				continue
 			}
 			// A hashtag or mention has no second reading, though the words beside it have.
-			tag := pattern{reading: reading{p.folded, p.tokens[i : i+1]}}
+			tag := pattern{reading: reading{p.folded, p.tokens[i : i+1]}, isPrefix: p.isPrefix}
 			if first = first.scanned(); !tag.isIn(first, work) {
 				return false
 			}
@@ -143,9 +145,14 @@ func (p pattern) goesOn(i int, post reading, j int, work *Work) bool {
 
 func (p pattern) isToken(want token, post reading, j int) bool {
 	got := post.tokens[j]
-	return bytes.Equal(want.in(p.folded), got.in(post.folded)) &&
-		(want.tagEnd == 0 || bytes.Equal(want.tagIn(p.folded), got.tagIn(post.folded))) &&
+	return p.fits(want.in(p.folded), want.end, got.in(post.folded)) &&
+		(want.tagEnd == 0 || p.fits(want.tagIn(p.folded), want.tagEnd, got.tagIn(post.folded))) &&
 		(want.edges == 0 || p.meetsEdges(want, post, j))
+}
+
+// fits compares a part of the pattern, which ends at end, with a part of a post.
+func (p pattern) fits(want []byte, end int, got []byte) bool {
+	return bytes.Equal(want, got) || p.isPrefix && end == len(p.folded)-len("*") && bytes.HasPrefix(got, want)
 }
 
 // allowsGap reports whether a post may have got before the pattern's token i.
@@ -175,7 +182,7 @@ func (p pattern) split() []pattern {
 			start = i
 		}
 	}
-	return append(parts, pattern{reading: reading{p.folded, p.tokens[start:]}})
+	return append(parts, pattern{reading: reading{p.folded, p.tokens[start:]}, isPrefix: p.isPrefix})
 }
 
 // addTerms adds terms that every post holding the pattern has, in any spelling. Where a

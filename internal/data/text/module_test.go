@@ -287,6 +287,7 @@ func TestTheJavaScriptModuleMatchesWordsExactlyAsAPeerDoes(t *testing.T) {
 		"ね|こ|ネ|コ|ー|〜|・|猫|#| |ไ|ป|า|👍|🏽|\u200d|അവ|ൻ|ന്",
 		"צה|ל|ג|׳|״|#| |a",
 		"https://|www.|a|b|ü|.org|.js|.de|-|.|/|@|?utm_a=|%C3%BC|xn--tda|#| ",
+		"a|ab|b|*|*|#|@|-|.org|_|,|'|雨| | ",
 	} {
 		pieces := strings.Split(soup, "|")
 		for range 4000 {

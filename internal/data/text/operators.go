@@ -1,7 +1,6 @@
 package text
 
 import (
-	"bytes"
 	"fmt"
 	"regexp"
 	"slices"
@@ -42,16 +41,10 @@ var lackedOperators = strings.Fields(`author conversation_id domain during filte
 	language list max_id mentions min_faves min_likes min_replies min_retweets near order since_id site sort source tag
 	type url user within`)
 
-// wildcard is a word that ends in a star, unlike an emphasised *word*.
-var wildcard = regexp.MustCompile(`^[^"*]*[\pL\pM\pN]\*$`)
-
 func (p piece) check() error {
 	if name, value := p.filter(); value != "" && slices.Contains(lackedOperators, name) {
 		return fmt.Errorf("there is no %s: operator. There are from:, since:, until:, after:, before:, "+
 			"to:, reply:, root:, quote:, lang: and has:, and quotes search for the text itself", name)
-	}
-	if folded := fold(nil, p.typed); bytes.HasSuffix(folded, []byte("*")) && wildcard.Match(folded) {
-		return fmt.Errorf("there is no wildcard, as in %.80q. Join whole words with OR, or use quotes to search for the text itself", p.typed)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -36,8 +37,8 @@ type Query struct {
 	typed    []string // the terms as they were spelled
 }
 
-// ParseQuery parses labels, and after them words, #hashtags, "phrases", -exclusions, from:KEY, since:DATE
-// and until:DATE. Its errors are written for the person who typed the query.
+// ParseQuery parses labels, and after them words, prefix*, #hashtags, "phrases", -exclusions, from:KEY,
+// since:DATE and until:DATE. Its errors are written for the person who typed the query.
 func ParseQuery(s string) (*Query, error) { return parseQuery(s, nil) }
 
 func parseQuery(s string, from *[32]byte) (*Query, error) {
@@ -67,6 +68,8 @@ func parseQuery(s string, from *[32]byte) (*Query, error) {
 		return nil, tooLong(size)
 	case len(q.typed) > 0 || q.From != nil:
 		return q, nil
+	case len(q.required) > 0:
+		return nil, errors.New("a prefix such as flo* only narrows a search: add a whole word, a #hashtag or from:KEY")
 	case len(q.traits) > 0:
 		return nil, fmt.Errorf("%s only narrows a search: add a word, a #hashtag, from:KEY or reply:ID", q.traits[0])
 	case q.Narrows():
@@ -156,6 +159,9 @@ func (c clause) String() string {
 	return s
 }
 
+// wildcard is a word that ends in a star, unlike an emphasised *word*.
+var wildcard = regexp.MustCompile(`^[^"*]*[\pL\pM\pN]\*$`)
+
 func (q *Query) add(c clause) error {
 	name, value, found := strings.Cut(c.body, ":")
 	if found && !c.quoted && slices.Contains([]string{"from", "since", "after", "until", "before"}, name) {
@@ -181,6 +187,9 @@ func (q *Query) add(c clause) error {
 	}
 	q.clauses = append(q.clauses, c.String())
 	p.markEdges()
+	if p.isPrefix = !c.quoted && wildcard.MatchString(c.body); p.isPrefix {
+		p.tokens[len(p.tokens)-1].edges &^= trailing
+	}
 	if c.negated {
 		q.excluded = append(q.excluded, p)
 		return nil
@@ -190,8 +199,11 @@ func (q *Query) add(c clause) error {
 		parts = p.split()
 	}
 	for _, part := range parts {
-		part = part.bareLink()
-		q.require(part, part.findChoices())
+		if part = part.bareLink(); part.isPrefix {
+			q.required = append(q.required, part) // it has no shard
+		} else {
+			q.require(part, part.findChoices())
+		}
 	}
 	return nil
 }

@@ -161,8 +161,8 @@ func (q *Query) By(author [32]byte) *Query {
 	return &by
 }
 
-// Narrows reports whether the query leaves out posts for their labels, or for words that they have.
-func (q *Query) Narrows() bool { return len(q.excluded)+len(q.labels) > 0 }
+// Narrows reports whether the query leaves out posts for their labels or their words.
+func (q *Query) Narrows() bool { return len(q.required)+len(q.excluded)+len(q.labels) > 0 }
 
 // String returns a canonical form of the search, to which cursors are tied.
 func (s Search) String() string {

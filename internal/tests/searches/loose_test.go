@@ -33,6 +33,8 @@ func TestALooseSearchPagesThroughEveryFormAndNamesItsQuery(t *testing.T) {
 		w.Expect(ran, want...)
 		w.Expect(ran+" from:"+author, want...)
 		w.Expect("ferry cancel", want[3])
+		w.Expect("cancelled ferry*", want[0])
+		w.Expect("cancell* ferri* from:"+author, want[2])
 
 		// One form's shard never covers for another's.
 		for _, p := range w.ReplicasOf(want[1], "ferries") {
