@@ -3,7 +3,7 @@ import { hasLink, linkSpellings } from "./links.mjs";
 import { clauseOf, isExcludedIn, isRequiredIn } from "./patterns.mjs";
 import { maybe, no, parseQuery, yes } from "./query.mjs";
 import { readingsOf } from "./readings.mjs";
-import { withChillus } from "./spellings.mjs";
+import { inOneSpelling, withChillus } from "./spellings.mjs";
 import { fold, read } from "./words.mjs";
 
 /** @typedef {{author: string, time: string, text: string, labels: string[]}} Content */
@@ -116,16 +116,18 @@ export function isLoosening(loose, typed) {
 }
 
 /**
- * A name without its spaces and punctuation.
+ * A name without its spaces and punctuation, in one of its spellings.
  * @type {(name: string) => string}
  */
 const plain = (name) =>
-  read(fold(name))
+  read(inOneSpelling(fold(name)))
     .tokens.map(({ text }) => text.replace(/[_.,']/g, ""))
     .join("");
 
-/** @type {(query: string, profile: {username: string, display_name: string}) => boolean} */
-export function mayBeNamed(query, { username, display_name }) {
+/** @type {(query: string, profile: {key: string, username: string, display_name: string}) => boolean} */
+export function mayBeNamed(query, { key, username, display_name }) {
+  const bare = query.toLowerCase().replace(/^[ @[\]]+|[ @[\]]+$/g, "");
+  if (/^(?:[\da-f]{64}|[\da-f]{4}(?:-[\da-f]{4}){3})$/.test(bare)) return key.startsWith(bare.replaceAll("-", ""));
   const names = plain(`${username} ${display_name}`);
   return query.split(/[\s\p{Cc}\u200b\p{P}]+/u).every((part) => names.includes(plain(part)));
 }

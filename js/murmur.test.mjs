@@ -52,6 +52,13 @@ test("posts are found by their words, labels, authors and ids", async () => {
   assert.deepEqual((await bob.post(question)).results, [post]);
 });
 
+test("people pass by their key and by another spelling, and not by a name that is a key", async () => {
+  const { mayBeNamed } = await import("./matching.mjs");
+  const profile = { key: "ab".repeat(32), username: "ネコ", display_name: "فاطمة" };
+  for (const query of ["AB".repeat(32), "abab-abab-abab-abab", "ねこ", "فاطمه"]) assert.ok(mayBeNamed(query, profile));
+  assert.ok(!mayBeNamed("cd".repeat(32), { ...profile, display_name: "cd".repeat(32) }));
+});
+
 test("a loose search finds other forms, and a gateway cannot pass off other words as those", async () => {
   const typed = `from:${ann.key} comes`;
   const { query, results } = await bob.search(typed, { loose: true });

@@ -36,6 +36,10 @@ const finalTwins = new Map(["ةه", "هة", "ىي", "يى"].map(([from, to]) => 
 /** @type {(word: string) => string[]} */
 const finalLetters = (word) => [word, word.replace(/.$/u, (last) => finalTwins.get(last) ?? last)];
 
+/** Makes equal the spellings of a name. @type {(folded: string) => string} */
+export const inOneSpelling = (folded) =>
+  toHiragana(withoutChillus(toArabicKeys(folded))).replaceAll("ة", "ه").replaceAll("ى", "ي");
+
 /** @type {(word: string) => string[]} */
 function arabicSpellings(word) {
   const takesArticle = !/^(?:ال|ل?.$)/u.test(word);

@@ -61,6 +61,9 @@ func (n *Node) me(request api.Request) search.Me {
 // People returns a page of the profiles that a name, or the start of one, finds.
 func (n *Node) People(ctx context.Context, request api.Request) (api.Answer[api.Profile], error) {
 	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Profile], error) {
+		if search.IsKey(request.Query) {
+			return n.reader.Person(ctx, request, n.me(request))
+		}
 		return n.reader.People(ctx, request, n.me(request))
 	})
 }

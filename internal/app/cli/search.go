@@ -80,11 +80,21 @@ Quote the whole query to keep #, " and - from the shell and from the flags.`,
 		if err == nil && !s.json && request.CallsForSuggestions(answer) {
 			s.suggest(ctx, me, request)
 		}
-		if err == nil && !s.json && len(answer.Results) == 0 && strings.HasPrefix(request.Query, "@") {
-			fmt.Fprintln(s.notes, "That looked for posts that mention the name. To find the person, use 'murmur people'.")
+		if err == nil && !s.json && len(answer.Results) == 0 {
+			s.hint(request.Query)
 		}
 		return err
 	})
+}
+
+// hint names what a query that found nothing may have been meant to do.
+func (s *session) hint(query string) {
+	if strings.HasPrefix(query, "@") {
+		fmt.Fprintln(s.notes, "That looked for posts that mention the name. To find the person, use 'murmur people'.")
+	}
+	if strings.Contains(query, " or ") && !strings.Contains(query, `"`) {
+		fmt.Fprintln(s.notes, "That looked for the word 'or'. For either word, write OR in capitals.")
+	}
 }
 
 // suggest follows an answer that has been shown, so its failure is not the search's.
@@ -98,7 +108,7 @@ func peopleCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "people NAME...",
 		Short: "Find people by their username or display name",
-		Long: `Find people by the start of their username, or of words in their display name.
+		Long: `Find people by the start of their username, or of words in their display name, or by their key.
 Exact usernames come first, then the keys that you know, then the nearest names.`,
 		Example: "  murmur people har\n  murmur people night sky",
 		Args:    cobra.MinimumNArgs(1),

@@ -49,7 +49,7 @@ func profileTerms(r *posting.Record) []Term {
 	return terms
 }
 
-// List is one of those that a search for people reads in turn. A profile is in one of them at most.
+// List is one of those that a search for people reads in turn. A profile is in at most one for each spelling.
 type List struct {
 	Term
 	*Matcher
@@ -57,6 +57,19 @@ type List struct {
 
 // PeopleLists returns the lists that hold the matches of a search for people, best first.
 func PeopleLists(query string) ([]List, error) {
+	lists, err := listsOfSpelling(query)
+	if err != nil {
+		return nil, err
+	}
+	for _, spelling := range text.NameSpellings(query) {
+		others, _ := listsOfSpelling(spelling) // one that has grown too long has none
+		lists = append(lists, others...)
+	}
+	slices.SortStableFunc(lists, func(a, b List) int { return cmp.Compare(a.Mode, b.Mode) })
+	return lists, nil
+}
+
+func listsOfSpelling(query string) ([]List, error) {
 	q, err := text.ParseNameQuery(query)
 	if err != nil {
 		return nil, err

@@ -58,7 +58,7 @@ func (q *Query) asTyped() string {
 	typed := *q
 	typed.clauses = slices.Clone(q.clauses)
 	for i, c := range q.clauses {
-		if list, found := strings.CutPrefix(c, anyOf); found {
+		if list, found := strings.CutPrefix(c, anyOf); found && list != "" {
 			typed.clauses[i] = "(" + strings.ReplaceAll(list, "|", " OR ") + ")"
 		}
 	}

@@ -119,6 +119,7 @@ func TestGroups(t *testing.T) {
 		"storm -(&) () AND !":                      "storm",
 		"(storm)OR(flood)NOT(drill)":               "(storm OR flood) -drill",
 		"(from:me) AND OR wildfire":                "or wildfire from:me",
+		`include: "include:a|b"`:                   `include: "include:a|b"`,
 		"(.NET)":                                   ".net",
 		"(s)he OR (re)start":                       "((s)he) OR ((re)start)",
 		"sad :( storm :)":                          "sad storm",
@@ -139,6 +140,7 @@ func TestGroups(t *testing.T) {
 
 func TestWhatCannotBeSearchedIsRefused(t *testing.T) {
 	for typed, want := range map[string]string{
+		"storm include:a|b":                          "no include: operator",
 		"storm (site:en)":                            "no site: operator",
 		"price £ OR dollars":                         "on one side of an OR",
 		"storm (drill OR ())":                        "on one side of an OR",

@@ -85,6 +85,32 @@ func ParseNameQuery(s string) (q NameQuery, err error) {
 	return q, nil
 }
 
+// maxNameSpellings bounds the other spellings of a search for people, each of which has lists of its own.
+const maxNameSpellings = 3
+
+// NameSpellings returns the other ways to write a search for people, by the spellings that words have in posts.
+// Those that differ in punctuation have the same plain form, and are left out.
+func NameSpellings(query string) (others []string) {
+	folded := string(fold(nil, query))
+	all := []string{strings.Map(toHiragana, folded), strings.Map(toKatakana, folded)}
+	var each [][]string
+	words := strings.Fields(strings.TrimLeft(folded, " @"))
+	for i, word := range words {
+		var changed []string
+		for _, spelling := range wordSpellings(word) {
+			changed = append(changed, strings.Join(slices.Concat(words[:i], []string{spelling}, words[i+1:]), " "))
+		}
+		each = append(each, changed)
+	}
+	plains := []string{ReadName(query).Plain}
+	for _, spelling := range append(all, inTurns(each)...) {
+		if plain := ReadName(spelling).Plain; !slices.Contains(plains, plain) && len(others) < maxNameSpellings {
+			others, plains = append(others, spelling), append(plains, plain)
+		}
+	}
+	return others
+}
+
 // Mentions returns the distinct @names of a post, folded. One that names a server is of another network, and left out.
 func Mentions(post string) (names []string) {
 	folded := fold(nil, post)

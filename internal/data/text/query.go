@@ -174,7 +174,7 @@ func (q *Query) add(c clause) error {
 		}
 		return q.addFilter(name, value)
 	}
-	if list, found := strings.CutPrefix(c.body, anyOf); found && !c.quoted && !c.negated {
+	if list, found := strings.CutPrefix(c.body, anyOf); found && list != "" && !c.quoted && !c.negated {
 		return q.requireAny(list)
 	}
 	c.body = untie(c)

@@ -1,7 +1,9 @@
 package searches_test
 
 import (
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,6 +44,73 @@ func TestALooseSearchPagesThroughEveryFormAndNamesItsQuery(t *testing.T) {
 		}
 		if answer := Must(w.AnyUp().Search(w.Ctx, api.Request{Query: "ferry", Loose: true})); !answer.Partial {
 			t.Errorf("not partial without the shard of ferries: %+v", answer.Shards)
+		}
+	})
+}
+
+// The rate of 20 gives the common words lanes, and leaves the rare ones in their homes.
+func TestAnOROfWordsBesideOthersFindsWhatAScanOfAllPostsDoes(t *testing.T) {
+	InWorld(t, 12, 10000, func(t *testing.T, w *World) {
+		r := rand.New(rand.NewPCG(1, 2))
+		words := strings.Fields("sea wind harbour tide gull lighthouse fog dont") // each half as common as the last
+		var texts [][]string
+		var posts []api.Receipt
+		publish := func(n int) {
+			first := len(texts)
+			for range n {
+				has := slices.DeleteFunc(slices.Clone(words), func(word string) bool {
+					return r.Float64() > 0.9/float64(1+slices.Index(words, word)*slices.Index(words, word))
+				})
+				texts = append(texts, append(has, "x"))
+			}
+			posts = append(posts, w.PublishMany(n, 20*time.Millisecond, func(i int) api.Draft {
+				return api.Draft{Text: strings.Join(texts[first+i], " ")}
+			})...)
+			time.Sleep(Due)
+		}
+		draw := func() (groups [][]string) {
+			order := r.Perm(len(words))
+			for _, size := range []int{2 + r.IntN(3), 1 + r.IntN(3)} {
+				groups = append(groups, nil)
+				for _, i := range order[:size] {
+					groups[len(groups)-1] = append(groups[len(groups)-1], words[i])
+				}
+				order = order[size:]
+			}
+			return groups
+		}
+		queryOf := func(groups [][]string) string {
+			return "(" + strings.Join(groups[0], " OR ") + ") (" + strings.Join(groups[1], " OR ") + ")"
+		}
+		matches := func(groups [][]string) (want []api.Receipt) {
+			for i, post := range posts {
+				has := func(word string) bool { return slices.Contains(texts[i], word) }
+				if slices.ContainsFunc(groups[0], has) && slices.ContainsFunc(groups[1], has) {
+					want = append(want, post)
+				}
+			}
+			return want
+		}
+		live := map[*Stream][][]string{}
+		for _, p := range w.Peers[:6] {
+			groups := draw()
+			live[w.Watch(p, queryOf(groups))] = groups
+		}
+		time.Sleep(Due)
+		publish(600)
+		for stream, groups := range live {
+			stream.Expect(t, "current", matches(groups))
+		}
+		for range 40 {
+			groups := draw()
+			var want []string
+			for _, post := range matches(groups) {
+				want = append(want, post.ID)
+			}
+			got := w.FindAll(w.AnyUp(), queryOf(groups), 5+r.IntN(60))
+			if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+				t.Errorf("%s finds %d posts, want %d", queryOf(groups), len(got), len(want))
+			}
 		}
 	})
 }

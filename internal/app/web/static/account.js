@@ -57,7 +57,7 @@ export function summarize({ kind, query, shown, answer, suggestions, gaps, isHol
   const isAll = answer.next === null && !isHolding;
   nameMuted(shown === 0 && kind === "posts" ? mutedAuthors : []);
   suggest((shown === 0 && suggestions) || []);
-  sayForms(query, answer.query);
+  sayForms(query, answer.query, kind === "posts" && shown === 0);
   offerList(kind === "posts" && /^from:\S+$/.test(query) ? query : "");
   const results = kind === "people" ? count(shown, "person", "people") : count(shown, "post");
   const took = `${Math.max(1, Math.round(answer.took_ms))} ms`;

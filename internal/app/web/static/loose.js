@@ -1,5 +1,5 @@
 // A search also finds its words' other forms. This says which, and offers the exact search.
-import { byId, element } from "./dom.js";
+import { byId, element, searchLink } from "./dom.js";
 
 /** The parameters that make a search loose. */
 export const loosely = { loose: true, language: navigator.language };
@@ -7,11 +7,14 @@ export const loosely = { loose: true, language: navigator.language };
 /**
  * @param {string} typed
  * @param {string} [ran] the query that the answer names
+ * @param {boolean} [isEmpty] nothing matches
  */
-export function sayForms(typed, ran = typed) {
+export function sayForms(typed, ran = typed, isEmpty = false) {
   const line = byId("forms");
-  if (line.dataset.shown === typed + ran) return;
-  line.dataset.shown = typed + ran;
+  const either = isEmpty && !typed.includes('"') ? typed.replaceAll(" or ", " OR ") : typed;
+  if (line.dataset.shown === either + ran) return;
+  line.dataset.shown = either + ran;
+  if (either !== typed) return line.replaceChildren(element("span", {}, "For either word: ", searchLink(either, either, { dir: "auto" })));
   if (ran === typed) return line.replaceChildren();
   line.replaceChildren(
     element("span", { title: ran }, "Searched for ", element("bdi", {}, ran)),

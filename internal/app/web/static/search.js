@@ -7,6 +7,7 @@ import { Thread, threadIn } from "./thread.js";
 
 const typingPauseMs = 200;
 const checkEveryMs = 1000;
+const readingMs = 1000;
 const maxVisits = 20;
 
 const hints = { posts: "Search words and #hashtags", people: "Search names" };
@@ -19,6 +20,8 @@ const visits = new Map(); // the results of this tab's latest history entries, b
 let current = null;
 let aside = null; // the results from before the switch between posts and people
 let typing = 0;
+let shownAt = 0; // when the current query was searched for
+let isSubmitted = false; // and whether by Enter
 let exact = null; // the query whose words the member wants only as typed
 let startedWithAt = false;
 let kindBeforeAt = "posts";
@@ -30,7 +33,8 @@ export function startSearch() {
   input.addEventListener("compositionend", typed);
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    search();
+    searchTyped();
+    isSubmitted = true;
   });
   for (const radio of form.elements.kind) {
     radio.addEventListener("change", () => {
@@ -73,7 +77,16 @@ function typed() {
   if (startsWithAt !== startedWithAt) form.elements.kind.value = startsWithAt ? "people" : kindBeforeAt;
   startedWithAt = startsWithAt;
   clearTimeout(typing);
-  typing = setTimeout(search, typingPauseMs);
+  typing = setTimeout(searchTyped, typingPauseMs);
+}
+
+/** Another search gets an entry in the history. Typing on, and mending a slip at once, are the same search. */
+function searchTyped() {
+  const [before, query] = [current?.query ?? "", input.value.trim()];
+  const isReplaced = query !== "" && query[0] !== before[0];
+  const isAnother = isSubmitted || (!query.startsWith(before) && (isReplaced || Date.now() - shownAt >= readingMs));
+  if (before && query !== before && isAnother) history.pushState(null, "");
+  search();
 }
 
 function searchFromAddress() {
@@ -96,6 +109,7 @@ function searchFromAddress() {
 
 function search(visited) {
   clearTimeout(typing);
+  [shownAt, isSubmitted] = [Date.now(), false];
   current?.leave();
   const kind = form.elements.kind.value;
   const query = input.value.trim();
