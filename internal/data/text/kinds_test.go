@@ -23,7 +23,8 @@ var kindCases = []struct {
 	{"...and", []string{"salt and"}, nil},
 
 	// Prefixes
-	{"storm flo*", []string{"storm flo", "Floods, storm", "#flooding storm", "storm l'flotte"}, []string{"storm fl", "storm reflow", "flood"}},
+	{"storm flo*", []string{"storm flo", "Floods, storm", "#flooding storm", "storm l'flotte"},
+		[]string{"storm fl", "storm reflow", "flood"}},
 	{"storm #flo*", []string{"storm #flood", "storm #flo_od"}, []string{"storm flood", "storm #reflow"}},
 	{"storm #flo_o*", []string{"storm #flo_od"}, []string{"storm #flood_o"}},
 	{"storm -flo*", []string{"storm reflow"}, []string{"storm floods"}},
@@ -35,7 +36,8 @@ var kindCases = []struct {
 	{"www.tides.example", []string{"https://tides.example/a", "www.tides.example", "TIDES.example."}, []string{"maps.tides.example", "no-tides.example"}},
 	{"http://tides.org/a/", []string{"https://www.tides.org/a", "tides.org/a"}, []string{"https://tides.org/b"}},
 	{"https://tides.org/a?utm_source=x&fbclid=1", []string{"https://tides.org/a"}, nil},
-	{"https://tides.org/a-1?si=z&utm_source=x#top", []string{"tides.org/a-1?si=y", "tides.org/a-1#end"}, []string{"tides.org/a"}},
+	{"https://tides.org/a-1?si=z&utm_source=x#top", []string{"tides.org/a-1?si=y", "tides.org/a-1#end"},
+		[]string{"tides.org/a"}},
 	{"tides.org/a?v=1&feature=share", []string{"tides.org/a?v=1"}, []string{"tides.org/a?v=2"}},
 	{"tides.org/ana/status/1?s=20&t=x", []string{"tides.org/ana/status/1"}, []string{"tides.org/ana/status/2"}},
 	{"tides.org/?s=ebb", nil, []string{"tides.org/?s=flood"}},

@@ -48,26 +48,20 @@ func TestALooseSearchPagesThroughEveryFormAndNamesItsQuery(t *testing.T) {
 	})
 }
 
-// The rate of 20 gives the common words lanes, and leaves the rare ones in their homes.
 func TestAnOROfWordsBesideOthersFindsWhatAScanOfAllPostsDoes(t *testing.T) {
 	InWorld(t, 12, 10000, func(t *testing.T, w *World) {
 		r := rand.New(rand.NewPCG(1, 2))
-		words := strings.Fields("sea wind harbour tide gull lighthouse fog dont") // each half as common as the last
-		var texts [][]string
-		var posts []api.Receipt
-		publish := func(n int) {
-			first := len(texts)
-			for range n {
-				has := slices.DeleteFunc(slices.Clone(words), func(word string) bool {
-					return r.Float64() > 0.9/float64(1+slices.Index(words, word)*slices.Index(words, word))
-				})
-				texts = append(texts, append(has, "x"))
+		words := strings.Fields("sea wind harbour tide gull lighthouse fog dont") // the commonest first
+		texts := make([][]string, 400)
+		for i := range texts {
+			texts[i] = []string{"x"}
+			for rank, word := range words {
+				if rank == 0 || r.IntN(1+rank*rank) == 0 {
+					texts[i] = append(texts[i], word)
+				}
 			}
-			posts = append(posts, w.PublishMany(n, 20*time.Millisecond, func(i int) api.Draft {
-				return api.Draft{Text: strings.Join(texts[first+i], " ")}
-			})...)
-			time.Sleep(Due)
 		}
+		var posts []api.Receipt
 		draw := func() (groups [][]string) {
 			order := r.Perm(len(words))
 			for _, size := range []int{2 + r.IntN(3), 1 + r.IntN(3)} {
@@ -97,7 +91,15 @@ func TestAnOROfWordsBesideOthersFindsWhatAScanOfAllPostsDoes(t *testing.T) {
 			live[w.Watch(p, queryOf(groups))] = groups
 		}
 		time.Sleep(Due)
-		publish(600)
+		posts = w.PublishMany(len(texts), 20*time.Millisecond, func(i int) api.Draft {
+			return api.Draft{Text: strings.Join(texts[i], " ")}
+		})
+		if home := w.ReplicasOf(posts[0], "sea"); !slices.ContainsFunc(posts, func(p api.Receipt) bool {
+			return !slices.Equal(w.ReplicasOf(p, "sea"), home)
+		}) {
+			t.Error("the commonest word has no lanes")
+		}
+		time.Sleep(Due)
 		for stream, groups := range live {
 			stream.Expect(t, "current", matches(groups))
 		}
