@@ -3,6 +3,7 @@ import { call, hasToken, setToken } from "./api.js";
 import { startCompletions } from "./completions.js";
 import { startCompose } from "./compose.js";
 import { byId, repeat } from "./dom.js";
+import { startFollows } from "./follows.js";
 import { showOffline, showStatus } from "./health.js";
 import { loadIdentities } from "./identity.js";
 import { loadMuted } from "./mute.js";
@@ -60,6 +61,7 @@ async function checkPeer() {
   startNetwork();
   startSearch();
   startCompletions();
+  startFollows();
   startTrending();
 }
 
