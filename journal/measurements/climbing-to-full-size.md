@@ -189,6 +189,30 @@ Since the last run, searches hear all holders that are in time, lanes last, ever
 **Questions.** Are the promises kept with the new layout, where every writer is a stranger and the tag has its absolute rate? Which searches and posts are slowest now?
 Does [the benchmark on one machine](../../docs/verify/tail.md) put the classes in the same order, and within a quarter? It has no part in which one peer is a lane, a relay and a holder at once.
 
+**Answers,** at d9ae4380 with seed 9101, on 28 machines. It was valid in every stage, slowed 10.6 times, and took 80 core-hours in its stages. One machine lost half of its processor time to its host after it had been timed.
+**It failed, and is worse than the last run of this size.**
+
+| 100,000 peers | Searches, ms | Flagged | Silent gaps | Saved, p50 / p95, s | In the audit: lacking, pending |
+|---|--:|--:|--:|--:|--:|
+| f43f7a9a, seed 9007 | 134 / 563 | 0.30% | 0.0005% | 0.77 / 5.5 | 0, 0 |
+| d9ae4380, seed 9101 | 152 / 1,010 | 1.23% | none of 721,971 | 0.76 / 7.5 | 71, 2,218 |
+
+- No answer had a silent gap, for the first time at this size.
+- The five lacking answers that the report kept were flagged. Four were for the tag within a millisecond of dates, and made hundreds of lookups among its lanes.
+- Four ranges of 50,000 saved nothing from some moment to the end. Posts for "from" and "with" waited a minute for their lanes' upload.
+- Before the event the p99 was 440 ms. In its first 3 s a quarter of all searches took over 400 ms, and 4 to 8% were flagged. Then the p99 crept from 570 to 800 ms, for rare words too, while members near the tag's home were short of upload.
+
+| p99, ms | The benchmark, one seed | 100,000 peers |
+|---|--:|--:|
+| All searches | 598 | 1,010 |
+| One word | 421 | 573 |
+| Several words | 601 | 730 |
+| The hot tag | 572 | 1,150 |
+| The hot tag and a word | 1,111 | 1,150 |
+| People | 502 | 693 |
+
+So the benchmark did not predict it. The two are not quite alike, since the tag's absolute rate on 100,000 peers is four times the share that a peer has among 400,000, which the benchmark gives.
+
 ## Real faults with fences
 
 Since the two runs above, a range that loses most of its voters fences them and saves again, and peers shed work when they are short of processor time.
