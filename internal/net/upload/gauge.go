@@ -106,6 +106,8 @@ func (s *Scheduler[T]) FitLink(now time.Duration, samples []Sample) Reading {
 		return Reading{Lowered: before < set}
 	}
 	proven := provenBudget(samples, witnesses)
+	// A pause or an outage cuts the window to the little that an idle peer sends, and nothing idle would widen it again.
+	s.window.bytesPerSecond = max(s.window.bytesPerSecond, min(proven/linkShare, firstRate))
 	if len(samples) <= few {
 		proven = provenBudget(samples, 1)
 	}

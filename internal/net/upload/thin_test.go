@@ -52,3 +52,25 @@ func TestAWriteWaitsNoLongerThanTheShortageThatHeldItUp(t *testing.T) {
 		t.Errorf("it begins after %v, and all before it is paid for in %v", now, paid)
 	}
 }
+
+// An outage looks like a full link, and an idle peer's answers then show next to no speed.
+func TestAMeasurementWidensAWindowThatAnOutageHasCut(t *testing.T) {
+	for linkBits, want := range map[int]float64{5_000_000: firstRate, 128_000: 128_000 / 8} {
+		s := New[int](DefaultBitsPerSecond)
+		s.Launch(0, 2*largestDatagram)
+		var flights []Flight
+		for range evidence {
+			flights = append(flights, s.Launch(0, 100))
+		}
+		for _, f := range flights {
+			s.Answered(time.Second, f, AfterLoss)
+		}
+		if s.LinkRate() > leastRate || !s.DoubtsLink() {
+			t.Fatalf("the link is still taken to carry %.0f bytes a second", s.LinkRate())
+		}
+		sample := Sample{Speed: float64(linkBits) / 8}
+		if s.FitLink(2*time.Second, []Sample{sample, sample}); s.LinkRate() != want {
+			t.Errorf("a link of %d bit/s is taken to carry %.0f bytes a second", linkBits, s.LinkRate())
+		}
+	}
+}
