@@ -49,7 +49,8 @@ type parcel struct {
 // In a strained network the members have no upload to lend, and on a far link the answers would lapse.
 func (j *job) shouldCarry(shards int, record *posting.Record) bool {
 	onOwnLink := j.handicap(shards, record)
-	isSlow := onOwnLink > carryAbove || j.imported && onOwnLink > 0
+	goesAtOnce := j.Endpoint.AffordsPosting(shards * writeCost(record, true))
+	isSlow := onOwnLink > carryAbove && !goesAtOnce || j.imported && onOwnLink > 0
 	isOwnPost := record.IsOriginal() && j.key != nil && !j.isDuty()
 	return isSlow && isOwnPost && !j.Endpoint.Strained() && j.Endpoint.TypicalRTT()+carryTime < quorum.AnswerLife
 }

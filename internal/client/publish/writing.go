@@ -266,7 +266,7 @@ func (w *writing) awaitNeed(ctx context.Context, turn int) bool {
 	case turn < ring.Quorum, turn == ring.Quorum && (w.write.Hinted || w.ticket.nonce != 0):
 		return true
 	case !w.thrifty:
-		return async.Sleep(ctx, giveWay)
+		return async.Sleep(ctx, time.Duration(turn-ring.Quorum+1)*giveWay) // a fifth is seldom needed
 	}
 	select {
 	case <-w.stumbled:

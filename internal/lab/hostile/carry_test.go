@@ -41,6 +41,21 @@ func TestALongPostLeavesItsDeviceAboutOnceAShard(t *testing.T) {
 	})
 }
 
+func TestAPostThatFitsTheBurstNeedsNoCarrier(t *testing.T) {
+	simulate(t, 30, func(w *world) {
+		var carried atomic.Int32
+		w.corrupt(w.from(0), []trick{on(wire.CarryMethod, func(call[wire.Carry, []wire.Receipts]) ([]wire.Receipts, error) {
+			carried.Add(1)
+			return nil, nil
+		})})
+		w.start()
+		receipt, err := w.writer.Publish(w.ctx, api.Draft{Text: string([]rune(manyTerms())[:34])})
+		if w.check(err); receipt.State != api.Saved || carried.Load() > 0 {
+			w.Errorf("the post is %q, and went to %d carriers", receipt.State, carried.Load())
+		}
+	})
+}
+
 func TestReplicasThatFailHoldNoLongPostUp(t *testing.T) {
 	for name, answer := range map[string]func(writeCall) (wire.Reply[wire.Written], error){
 		"silent": func(writeCall) (wire.Reply[wire.Written], error) {

@@ -49,7 +49,7 @@ var terms = [NumShares + 1]struct {
 	Pages:    {weight: 24, burst: 250 * ms, replaceable: true},
 	Crowds:   {weight: 12, burst: 100 * ms, replaceable: true},
 	Relaying: {weight: 24, burst: 50 * ms, overdraft: 700 * ms},
-	Posting:  {weight: 12, burst: 350 * ms, canWait: true},
+	Posting:  {weight: 12, burst: 650 * ms, canWait: true},
 	Guiding:  {weight: 5, burst: 50 * ms, replaceable: true},
 	Storing:  {weight: 18, burst: 100 * ms, overdraft: 300 * ms},
 	Copying:  {weight: 36, burst: 100 * ms, overdraft: 300 * ms},
