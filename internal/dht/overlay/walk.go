@@ -150,7 +150,9 @@ func (w *walk[T]) attempt(ctx context.Context) {
 					return
 				}
 			case urgent > 0 || ticks > quickHedges:
-				w.hedge(ctx, max(urgent+btoi(w.hurried), 1))
+				// A post waits for the slowest of some twenty lookups, so a second hedge must not fail too.
+				spare := w.hurried || w.class == transport.Publish && ticks == 2
+				w.hedge(ctx, max(urgent+btoi(spare), 1))
 			}
 			w.oldDoubt = w.doubt
 			timer.Reset(backoff(pace, max(pace, maxHedge), slowing))

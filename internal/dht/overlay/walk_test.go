@@ -121,3 +121,33 @@ func (rt *router) Contacts(pos ring.Position, n int) []peerid.Peer {
 	peers := rt.candidates(pos, true)
 	return peers[:min(len(peers), n)]
 }
+
+func TestAWritersSecondHedgeHasASpare(t *testing.T) {
+	simulate(t, 26, func(w *world) {
+		w.quiet = true
+		w.prepared(40, 1)
+		client, pos := w.peers[40], w.position()
+		client.routes(w.position(), RouteOptions{Class: transport.Search})
+		var mu sync.Mutex
+		var asked []*peer
+		for _, p := range w.peers[:40] {
+			LookupMethod.Handle(p.endpoint, func(ctx context.Context, from peerid.Peer, req Lookup) (LookupReply, error) {
+				mu.Lock()
+				defer mu.Unlock()
+				if req.Pos == pos && !slices.Contains(asked, p) {
+					asked = append(asked, p)
+				}
+				// The third contact is silent, and so are the next two that stand in for it.
+				if nth := slices.Index(asked, p); nth >= 2 && nth <= 4 {
+					return LookupReply{}, transport.ErrSilent
+				}
+				return p.serveLookup(ctx, from, req)
+			})
+		}
+		began, pace := time.Now(), client.hedgePace(false)
+		routes := client.routes(pos, RouteOptions{Class: transport.Publish})
+		if took := time.Since(began); len(routes) < agreeingPaths || took >= 3*pace {
+			t.Errorf("%d routes took %v, with a hedge every %v", len(routes), took, pace)
+		}
+	})
+}
