@@ -122,6 +122,7 @@ func readPageRequest(r *http.Request) (api.Request, error) {
 	}
 	flags := map[string]*bool{
 		"unmuted": &request.Unmuted, "suggest": &request.Suggest, "patient": &request.Patient, "loose": &request.Loose,
+		"profiles": &request.Profiles,
 	}
 	for name, flag := range flags {
 		if !values.Has(name) {
