@@ -125,17 +125,32 @@ func (g *gather) fromRelay() (got gathered, ok bool) {
 	return got, false
 }
 
+// proven returns as much of a relay's page as is proven. Four votes, or votes that cannot be counted yet, cost the
+// reader a round trip, so then it prefers posts that prove themselves.
 func (g *gather) proven(a pageAnswer) (hot.Page, bool) {
-	page, now := g.offered.pageOf(&a.Body), g.networkNow()
-	if len(a.Body.Ballot.Votes) > 0 {
-		receipt := hot.Receipt{
-			Read: &g.read, Matcher: g.pool.matcher, Wanted: g.wanted, Asked: a.Asked, Now: g.Now,
-			NetworkNow: now.Add(g.knownLag()),
+	page := g.offered.pageOf(&a.Body)
+	if len(a.Body.Ballot.Votes) == 0 {
+		return g.provenByDates(page, a)
+	}
+	receipt := hot.Receipt{
+		Read: &g.read, Matcher: g.pool.matcher, Wanted: g.wanted, Asked: a.Asked, Now: g.Now,
+		NetworkNow: g.networkNow().Add(g.knownLag()),
+	}
+	signed, counted := receipt.Signed(page, &a.Body, slices.Concat(g.Holders(), g.holders))
+	if !counted || signed.Bare {
+		page.Responders = nil
+		for _, v := range a.Body.Ballot.Votes[:min(len(a.Body.Ballot.Votes), ring.Replicas)] {
+			page.Responders = append(page.Responders, v.By)
 		}
-		if signed, ok := receipt.Signed(page, &a.Body, slices.Concat(g.Holders(), g.holders)); ok {
-			return signed, true
+		if page, ok := g.provenByDates(page, a); ok {
+			return page, true
 		}
 	}
+	return signed, counted
+}
+
+func (g *gather) provenByDates(page hot.Page, a pageAnswer) (hot.Page, bool) {
+	now := g.networkNow()
 	page.Matches = hot.UpTo(page.Matches, g.read.High)
 	lag := max(g.lag, time.Duration(a.Body.LeadMS)*time.Millisecond)
 	latest := now.Add(max(min(lag, wire.MaxLag)+hot.SpareLag-wire.MaxLag, 0))

@@ -5,10 +5,13 @@ import (
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/lease"
 	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/hot/vote"
+	"github.com/murmur-search/murmur/internal/proto/quorum"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -72,6 +75,19 @@ func (e *election) outcome(receipt hot.Receipt) (best hot.Page, good bool) {
 		}
 	}
 	return best, false
+}
+
+// saved returns the posts that a quorum of the voters list, without their votes. If those are new, they need none.
+func (e *election) saved(matcher *shard.Matcher) hot.Page {
+	var voters []peerid.ID
+	for _, ballot := range e.ballots {
+		voters = append(voters, ballot.Votes[0].By)
+	}
+	records := slices.DeleteFunc(slices.Clone(e.known), func(r *posting.Record) bool {
+		lists := func(b wire.Ballot) bool { return slices.Contains(b.Candidates, wire.RefOf(r.ID, r.Sum)) }
+		return quorum.Count(e.ballots, lists) < ring.Quorum
+	})
+	return hot.PageOf(matcher, slices.Concat(records, e.sent.Tombstones), voters)
 }
 
 // pageOf returns what the ballots with some bits prove together.

@@ -30,10 +30,13 @@ type feed struct {
 	endStream func()
 }
 
-func (r *Relay) demand(t *topic) {
-	if t.noteRequest() {
+// demand reports whether a topic's feed has only just begun.
+func (r *Relay) demand(t *topic) (cold bool) {
+	unfed, since := t.noteRequest()
+	if unfed {
 		r.workers.Go(func() { r.keepFresh(t) })
 	}
+	return time.Since(since) < coldWait
 }
 
 // keepFresh takes a turn now, and then at each tick for as long as a topic is in demand.

@@ -38,7 +38,8 @@ type pollAnswer struct {
 	err    error
 }
 
-// pollHolders returns the page that their votes make. They send records one at a time, so that each comes once.
+// pollHolders returns the page that their votes make, or failing five votes one that proves itself.
+// They send records one at a time, so that each comes once.
 func (f *feed) pollHolders(last *relayPage) hot.Page {
 	p := &poll{feed: f}
 	p.holders, p.known = f.Reader.HoldersOf(f.ctx, f.home), slices.Clone(last.worthHolding(f.Verifier.Now()))
@@ -65,6 +66,12 @@ func (f *feed) pollHolders(last *relayPage) hot.Page {
 		best, good = p.outcome(f.receiptFor(f.topic, &read, time.Now()))
 		if good && waited >= waitsFor(best) {
 			break
+		}
+		// Three silent holders would send the whole crowd to ask them, and one that lags would stop the page.
+		if waited > 0 && (!good || best.Bare) {
+			if page := p.saved(p.matcher); f.topic.pageOf(page).isBrisk(f.Verifier.Now()) {
+				return page
+			}
 		}
 		sending = sending || p.askForLacking(ctx)
 	}

@@ -102,16 +102,18 @@ func (r *Relay) yieldsToUsual(key relayKey) bool {
 
 // firstPage returns the page to serve, or nil. A standing request waits for one that its relay has not had.
 func (r *Relay) firstPage(ctx context.Context, t *topic, standing bool) *relayPage {
-	if r.demand(t); standing {
+	cold := r.demand(t)
+	if standing {
 		page := t.await(ctx, standsFor, func(p *relayPage) bool { return time.Since(p.fetched) < oneWave })
 		if page == nil || hot.Age(page.fetched) > passedOnFor {
 			return nil // it had better turn to another parent
 		}
 		return page
 	}
+	// A newer page is worth a wait only while the feed is starting. After that, the tree has none to give.
 	// A page without proof still makes a flagged answer better than an empty one.
 	page := t.await(ctx, coldWait, func(p *relayPage) bool {
-		return p.isProven(r.Verifier.Now()) && hot.Age(p.fetched) < hot.PagesKept*hot.Tick
+		return p.isProven(r.Verifier.Now()) && (!cold || hot.Age(p.fetched) < hot.PagesKept*hot.Tick)
 	})
 	if page == nil || hot.Age(page.fetched) > hot.MaxAge {
 		return nil

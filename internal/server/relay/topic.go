@@ -42,8 +42,9 @@ type topic struct {
 	pages   []*relayPage
 	changed chan struct{}
 	// fed says that it is being kept fresh, for as many more ticks as it has credit.
-	fed    bool
-	credit int
+	fed      bool
+	credit   int
+	fedSince time.Time
 	// lead is how many more of the latest requests were for this usual page than for a long one.
 	lead int
 	// askedBy is who last asked for this long page, at askedAt.
@@ -68,16 +69,16 @@ func (r *Relay) topicFor(key relayKey) (*topic, error) {
 	return cmp.Or(rival, t), nil
 }
 
-// noteRequest reports whether the topic needs a feed.
-func (t *topic) noteRequest() (unfed bool) {
+// noteRequest reports whether the topic needs a feed, and when its feed began.
+func (t *topic) noteRequest() (unfed bool, since time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	unfed = !t.fed
 	t.inDemand.Store(t.fed)
 	if t.fed, t.credit = true, idleTicks; unfed {
-		t.credit = 1
+		t.credit, t.fedSince = 1, time.Now()
 	}
-	return unfed
+	return unfed, t.fedSince
 }
 
 // spendCredit reports whether the feed goes on for another tick.
