@@ -42,6 +42,8 @@ type Peer interface {
 	Publish(ctx context.Context, draft Draft) (Receipt, error)
 	// Receipt returns the current receipt of a post made on this peer.
 	Receipt(ctx context.Context, id string) (Receipt, error)
+	// Edit gives a saved post a new text, and returns Saved or Pending. It is safe to repeat.
+	Edit(ctx context.Context, id string, edit Edit) (State, error)
 	// Delete returns Saved or Pending. It is safe to repeat.
 	Delete(ctx context.Context, id, as string) (State, error)
 	// DeletePosts deletes all of an identity's posts, or those of one import. If that takes over 2 s it is
@@ -69,6 +71,9 @@ type Peer interface {
 	Search(ctx context.Context, request Request) (Answer[Post], error)
 	// Suggestions returns near queries that have results, best first. It ignores the request's Limit and Cursor.
 	Suggestions(ctx context.Context, request Request) ([]string, error)
+	// Completions returns a Query that is being typed with its last word, hashtag or name completed, best first.
+	// It returns within 50 ms with what it has, unless the request is Patient.
+	Completions(ctx context.Context, request Request) ([]string, error)
 	// Watch yields the newest matches of a request's Query, oldest first, and then what happens to those and
 	// to newer ones, until ctx ends. It goes on after an ErrUnavailable, and catches up.
 	Watch(ctx context.Context, request Request) iter.Seq2[Event, error]
@@ -83,6 +88,7 @@ type Peer interface {
 	Profile(ctx context.Context, key string) (Answer[Profile], error)
 
 	Muting
+	Following
 }
 
 // Identity is a signing key kept on this peer under a local name.
@@ -216,8 +222,11 @@ type Request struct {
 	Loose bool
 	// Language is that of a Loose query, as a tag such as "pt-BR". English needs none.
 	Language string
-	// Patient is for Search alone. It lets that take over 2 s on a link that is too slow or thin for an answer by then.
+	// Patient lets Completions wait for the network.
+	// It lets Search take over 2 s on a link that is too slow or thin for an answer by then.
 	Patient bool
+	// Profiles is for Search alone. The answer then has the profiles of its authors.
+	Profiles bool
 	// Resume is for Watch alone. It carries on a stream that has ended, and is the Since of its last EventCurrent.
 	Resume *time.Time
 }
@@ -242,6 +251,8 @@ type Answer[T any] struct {
 	Shards []ShardAnswer `json:"shards"`
 	// Suggestions are near queries that have results, if a search that asked for them has none.
 	Suggestions []string `json:"suggestions,omitempty"`
+	// Profiles are those of the authors, by key, if a search asked for them. One that was not read in time is left out.
+	Profiles map[string]Profile `json:"profiles,omitzero"`
 	// Muted are the keys that a page of people leaves out because they are muted.
 	Muted []string `json:"muted,omitempty"`
 }
@@ -273,6 +284,7 @@ type Post struct {
 	ID        string    `json:"id"`
 	Author    string    `json:"author"`
 	Time      time.Time `json:"time"`
+	Edited    time.Time `json:"edited,omitzero"`
 	Text      string    `json:"text"`
 	Labels    []string  `json:"labels,omitempty"`
 	Hashtags  []Span    `json:"hashtags,omitempty"`
@@ -293,6 +305,10 @@ type Profile struct {
 	Signature   []byte `json:"signature"`
 	// Merged are other versions that fields are from, if edits have crossed. The username is always that of Signed.
 	Merged []SignedVersion `json:"merged,omitempty"`
+	// In a search for people, Followed says that the viewer follows this key. Among namesakes, FollowedBy counts
+	// those whom the viewer follows that do. Neither is signed.
+	Followed   bool `json:"followed,omitempty"`
+	FollowedBy int  `json:"followed_by,omitempty"`
 }
 
 // SignedVersion is a version of a profile as its author signed it.

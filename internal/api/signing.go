@@ -11,12 +11,15 @@ import (
 	"fmt"
 	"iter"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
-// Write is one write by a key whose secret the peer lacks. Exactly one of Post, Delete, Profile and Purge is set.
+// Write is one write by a key whose secret the peer lacks. Exactly one of Post, Edit, Delete, Profile and Purge is set.
 type Write struct {
-	Key  string `json:"key"`
-	Post *Draft `json:"post,omitempty"`
+	Key  string  `json:"key"`
+	Post *Draft  `json:"post,omitempty"`
+	Edit *EditOf `json:"edit,omitempty"`
 	// Delete is a post's id.
 	Delete  string         `json:"delete,omitempty"`
 	Profile *ProfileChange `json:"profile,omitempty"`
@@ -26,7 +29,8 @@ type Write struct {
 
 // Prepared is a Write as bytes to sign. The app adds a plain Ed25519 signature of each message, in order, and submits it.
 type Prepared struct {
-	// Messages are the record, and the first time on a peer also its permit to go on with pending writes.
+	// Messages are the record, an edit's retraction, and the first time on a peer also its permit to go on with
+	// pending writes.
 	Messages   [][]byte `json:"messages"`
 	Signatures [][]byte `json:"signatures,omitempty"`
 	RequestID  string   `json:"request_id,omitempty"`
@@ -52,7 +56,7 @@ func WithSigner(peer Peer, signer crypto.Signer) (Peer, error) {
 	if !ok {
 		return nil, Errorf(ErrInvalid, "the key is not an Ed25519 key")
 	}
-	return &signing{Peer: peer, signer: signer, key: hex.EncodeToString(key)}, nil
+	return &signing{Peer: peer, signer: signer, key: hex.EncodeToString(key), following: semaphore.NewWeighted(1)}, nil
 }
 
 type signing struct {
@@ -61,6 +65,8 @@ type signing struct {
 	key    string
 	// muteListChange is the ID of that of all its writes, if any.
 	muteListChange string
+	// following makes the changes of its follows take turns, so that none stops another.
+	following *semaphore.Weighted
 }
 
 var errOwnKey = Errorf(ErrInvalid, "with a key of your own there is no other identity, and no secret on the peer")

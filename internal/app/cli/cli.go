@@ -105,11 +105,11 @@ func rootCommand() *cobra.Command {
 		upCommand(), nodeCommand(), markLatestCommand(), statusCommand(), inviteCommand(), peersCommand(), retireCommand(),
 		acceptLossCommand())
 	addGroup(root, "Use a running peer:",
-		searchCommand(), peopleCommand(), trendingCommand(),
-		postCommand(), receiptCommand(), showCommand(), deleteCommand(), pendingCommand(), cancelCommand(),
+		searchCommand(), peopleCommand(), completeCommand(), trendingCommand(),
+		postCommand(), receiptCommand(), showCommand(), editCommand(), deleteCommand(), pendingCommand(), cancelCommand(),
 		confirmCommand(),
 		profileCommand(), identityCommand(), leaveCommand(), importCommand(), importsCommand(),
-		exportCommand(), muteCommand(), unmuteCommand(), muteListCommand(), pageCommand())
+		exportCommand(), followCommand(), unfollowCommand(), muteCommand(), unmuteCommand(), muteListCommand(), pageCommand())
 	return root
 }
 
