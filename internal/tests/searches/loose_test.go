@@ -1,7 +1,9 @@
 package searches_test
 
 import (
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,6 +35,8 @@ func TestALooseSearchPagesThroughEveryFormAndNamesItsQuery(t *testing.T) {
 		w.Expect(ran, want...)
 		w.Expect(ran+" from:"+author, want...)
 		w.Expect("ferry cancel", want[3])
+		w.Expect("cancelled ferry*", want[0])
+		w.Expect("cancell* ferri* from:"+author, want[2])
 
 		// One form's shard never covers for another's.
 		for _, p := range w.ReplicasOf(want[1], "ferries") {
@@ -40,6 +44,75 @@ func TestALooseSearchPagesThroughEveryFormAndNamesItsQuery(t *testing.T) {
 		}
 		if answer := Must(w.AnyUp().Search(w.Ctx, api.Request{Query: "ferry", Loose: true})); !answer.Partial {
 			t.Errorf("not partial without the shard of ferries: %+v", answer.Shards)
+		}
+	})
+}
+
+func TestAnOROfWordsBesideOthersFindsWhatAScanOfAllPostsDoes(t *testing.T) {
+	InWorld(t, 12, 10000, func(t *testing.T, w *World) {
+		r := rand.New(rand.NewPCG(1, 2))
+		words := strings.Fields("sea wind harbour tide gull lighthouse fog dont") // the commonest first
+		texts := make([][]string, 400)
+		for i := range texts {
+			texts[i] = []string{"x"}
+			for rank, word := range words {
+				if rank == 0 || r.IntN(1+rank*rank) == 0 {
+					texts[i] = append(texts[i], word)
+				}
+			}
+		}
+		var posts []api.Receipt
+		draw := func() (groups [][]string) {
+			order := r.Perm(len(words))
+			for _, size := range []int{2 + r.IntN(3), 1 + r.IntN(3)} {
+				groups = append(groups, nil)
+				for _, i := range order[:size] {
+					groups[len(groups)-1] = append(groups[len(groups)-1], words[i])
+				}
+				order = order[size:]
+			}
+			return groups
+		}
+		queryOf := func(groups [][]string) string {
+			return "(" + strings.Join(groups[0], " OR ") + ") (" + strings.Join(groups[1], " OR ") + ")"
+		}
+		matches := func(groups [][]string) (want []api.Receipt) {
+			for i, post := range posts {
+				has := func(word string) bool { return slices.Contains(texts[i], word) }
+				if slices.ContainsFunc(groups[0], has) && slices.ContainsFunc(groups[1], has) {
+					want = append(want, post)
+				}
+			}
+			return want
+		}
+		live := map[*Stream][][]string{}
+		for _, p := range w.Peers[:6] {
+			groups := draw()
+			live[w.Watch(p, queryOf(groups))] = groups
+		}
+		time.Sleep(Due)
+		posts = w.PublishMany(len(texts), 20*time.Millisecond, func(i int) api.Draft {
+			return api.Draft{Text: strings.Join(texts[i], " ")}
+		})
+		if home := w.ReplicasOf(posts[0], "sea"); !slices.ContainsFunc(posts, func(p api.Receipt) bool {
+			return !slices.Equal(w.ReplicasOf(p, "sea"), home)
+		}) {
+			t.Error("the commonest word has no lanes")
+		}
+		time.Sleep(Due)
+		for stream, groups := range live {
+			stream.Expect(t, "current", matches(groups))
+		}
+		for range 40 {
+			groups := draw()
+			var want []string
+			for _, post := range matches(groups) {
+				want = append(want, post.ID)
+			}
+			got := w.FindAll(w.AnyUp(), queryOf(groups), 5+r.IntN(60))
+			if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+				t.Errorf("%s finds %d posts, want %d", queryOf(groups), len(got), len(want))
+			}
 		}
 	})
 }
