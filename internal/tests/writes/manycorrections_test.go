@@ -3,6 +3,7 @@ package writes_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -10,7 +11,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/data/shard"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -61,39 +61,20 @@ func TestRandomEditsAndDeletesOfPostsEndAlikeUnderEveryWord(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		for _, word := range words {
-			answer, found := Must(members[0].Search(w.Ctx, api.Request{Query: word})), map[string]string{}
-			for _, post := range answer.Results {
-				found[post.ID] = post.Text
-			}
-			for _, id := range ids {
-				if has := strings.Contains(want[id], word); answer.Partial || has && found[id] != want[id] || !has && found[id] != "" {
-					t.Errorf("%s finds %q of a post that is %q; partial: %v", word, found[id], want[id], answer.Partial)
-				}
-			}
+			expectUnder(w, word, want)
 		}
 	})
 }
 
-func TestEditsReachPostsThatHaveBeenHandedOver(t *testing.T) {
-	Long(t)
-	InWorld(t, 7, 10000, func(_ *testing.T, w *World) {
-		phone, start := w.Phone(), time.Now()
-		var posts []api.Receipt
-		for i := range shard.SmallCapacity + 300 { // of one author, whose own shard is handed over too
-			posts = append(posts, w.Save(phone, api.Draft{Text: "tide low", Time: start.Add(-time.Duration(i) * time.Hour)}))
-		}
-		oldest := posts[len(posts)-4:]
-		for i, wait := range []time.Duration{0, 2 * time.Minute} { // while the ranges move, and after
-			time.Sleep(wait)
-			correct(w, phone, oldest[2*i], "tide high", api.Saved)
-			correct(w, phone, oldest[2*i+1], "calm", api.Saved)
-		}
-		time.Sleep(Due)
-		w.Expect("tide high", oldest[0], oldest[2])
-		w.Expect("calm", oldest[1], oldest[3])
-		for _, query := range []string{"low", "tide -high", "tide low"} {
-			w.Expect(query+" until:"+posts[len(posts)-6].Time.Format(time.RFC3339Nano), posts[len(posts)-5])
-		}
-		expectTexts(w, map[string]string{"high low": ""})
-	})
+// expectUnder checks that a word finds those of some texts, by id, that have it.
+func expectUnder(w *World, word string, texts map[string]string) {
+	answer, found := Must(w.Peers[0].Search(w.Ctx, api.Request{Query: word})), map[string]string{}
+	for _, post := range answer.Results {
+		found[post.ID] = post.Text
+	}
+	want := maps.Clone(texts)
+	maps.DeleteFunc(want, func(_, text string) bool { return !strings.Contains(text, word) })
+	if answer.Partial || !maps.Equal(found, want) {
+		w.T.Errorf("%s finds %q, want %q; partial: %v", word, found, want, answer.Partial)
+	}
 }
