@@ -218,3 +218,10 @@ So the benchmark did not predict it. The two are not quite alike, since the tag'
 Since the two runs above, a range that loses most of its voters fences them and saves again, and peers shed work when they are short of processor time.
 
 **Questions.** With the same faults on 20 machines that were timed first, is any write left pending? Do real disks and links recover as the simulated ones of `run machines` do? That scenario kept the promises on 400 peers just before.
+
+**Answers,** at 418d8c5d with seed 9201. The cut began 12 s before the event and lasted 25 s. The two machines that died had their power cut for good. **It failed,** and the lab again calls it starved, since it counts the cut's datagrams as lost.
+The machines themselves were in time: packets waited 1 ms.
+
+- No answer of 36,758 had a silent gap or a wrong result. 13% of the timed ones were flagged, and 2.7% lacked a post. Five flagged answers of the audit lacked one.
+- Ranges that had lost their majority saved again, the slowest about 40 s after the deaths, except for three of the 1,000. Those are neighbours, and 59 writes still waited for them three minutes later.
+- Posts took 0.94 s at the median and 39 s at the p95. The simulated faults on 400 peers gave 0.58 and 25 s, with 6% flagged, and no stuck range. One run of each cannot say whether size, luck or the real disks made the difference.
