@@ -29,6 +29,8 @@ type quest struct {
 	held []*posting.Record
 	// reading, if set, is called for each shard that is read.
 	reading func()
+	// outOfTerms, if set, is called when a race would ask another term, and has none left.
+	outOfTerms func()
 	// stride is that of a live search. It sets the time that the read has, and learns from how that goes.
 	stride *stride
 }

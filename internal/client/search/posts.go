@@ -203,6 +203,9 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 	defer hedge.Stop()
 	started, running := 0, 0
 	startNext := func() {
+		if started == len(contenders) && ctx.Err() == nil && q.outOfTerms != nil {
+			q.outOfTerms()
+		}
 		if started == len(contenders) || started > 0 && (ctx.Err() != nil || stuck.timeLeft()+graceOf(ctx) <= 0) {
 			return
 		}
