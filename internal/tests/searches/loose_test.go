@@ -116,3 +116,27 @@ func TestAnOROfWordsBesideOthersFindsWhatAScanOfAllPostsDoes(t *testing.T) {
 		}
 	})
 }
+
+func TestAnotherWordCoversForAFormWhoseShardIsSilent(t *testing.T) {
+	InWorld(t, 24, 100, func(t *testing.T, w *World) {
+		words := strings.Fields("fog mist rain gale tide gull reef sand salt wind wave pier")
+		post := w.Save(w.Peers[0], api.Draft{Text: "lighthouses " + strings.Join(words, " ")})
+		lost := w.ReplicasOf(post, "lighthouses")
+		words = slices.DeleteFunc(words, func(word string) bool {
+			return slices.ContainsFunc(w.ReplicasOf(post, word), func(p *Peer) bool { return slices.Contains(lost, p) })
+		})
+		reader := w.AddOutsider()
+		time.Sleep(Due)
+		for _, p := range lost {
+			w.Kill(p)
+		}
+		query := "(lighthouse OR lighthouses) (" + words[0] + " OR " + words[1] + ")"
+		answer := Must(reader.Search(w.Ctx, api.Request{Query: query}))
+		isCovered := func(s api.ShardAnswer) bool { return s.Term == "lighthouses" && s.Covered }
+		isLacking := func(s api.ShardAnswer) bool { return s.State == api.Missing && !s.Covered }
+		if len(answer.Results) != 1 || !slices.ContainsFunc(answer.Shards, isCovered) ||
+			slices.ContainsFunc(answer.Shards, isLacking) {
+			t.Errorf("%d results, shards %.12v", len(answer.Results), answer.Shards)
+		}
+	})
+}
