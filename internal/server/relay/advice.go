@@ -26,8 +26,8 @@ const (
 	shieldedAbove = 30
 	// From liveAbove posts on, pages are sure to prove themselves, so that readers need not be told the holders.
 	liveAbove = 20
-	// But a flare's first page is from before its posts, and has votes. Relays serve it for firstPageLasts.
-	firstPageLasts = 3 * hot.Tick / 2
+	// But a flare's first pages are from before its posts, and have votes. Relays serve those for firstPagesLast.
+	firstPagesLast = 3 * hot.Tick
 
 	// earlyCrowd is how many readers may go to a swamped home while its outline is being fetched.
 	earlyCrowd = 300
@@ -141,7 +141,7 @@ func (r *Relay) adviseReader(advice *wire.Advice, from peerid.Peer, home ring.Po
 		r.heat.note(subject{home, query}, from.ID, relayedAbove/perSighting)
 		if searches := r.searchesFor(home, query); searches >= relayedAbove && r.adviseRelays(advice, home, reachFor(searches, view.Gap)) {
 			// Lanes outlast a term's heat, so they count only where too few writers have come to tell.
-			live := (posts >= liveAbove || posts == 0 && len(lanes) > 0) && all.hotFor > firstPageLasts
+			live := (posts >= liveAbove || posts == 0 && len(lanes) > 0) && all.hotFor > firstPagesLast
 			advice.Shielded = searches >= shieldedAbove
 			if omitPeers = advice.Shielded && live; searches > crowd/3 {
 				return omitPeers // it is the query that the crowd has come for
