@@ -5,7 +5,6 @@ import (
 	"errors"
 	"iter"
 	"math"
-	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/client/search"
@@ -16,13 +15,13 @@ import (
 // Search returns a page of the posts that match a query, newest first.
 func (n *Node) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
 	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Post], error) {
-		find, began := n.reader.Posts, time.Now()
+		find := n.reader.Posts
 		if request.Suggest {
 			find = n.reader.PostsOrSuggestions
 		}
 		answer, err := find(ctx, request, n.me(request))
 		if err == nil && request.Profiles {
-			n.reader.AddProfiles(ctx, &answer, began)
+			n.reader.AddProfiles(ctx, &answer)
 		}
 		return answer, err
 	})

@@ -18,6 +18,8 @@ const (
 	tokensPerSecond, tokenBurst = 10, 200
 	// writeTokens is for each of a write's two requests. A read takes one for each shard.
 	writeTokens = 5
+	// authorsPerToken prices the reads of authors' own shards, which are small and come by the hundred.
+	authorsPerToken = 5
 	// queryBytesPerToken makes a search pay for the authors that it names, which go to every replica.
 	queryBytesPerToken = 512
 
@@ -95,16 +97,9 @@ func costOf(r *http.Request) int {
 }
 
 // leastShards counts the shards that a search is sure to read.
-func leastShards(query string) (shards int) {
+func leastShards(query string) int {
 	search, _ := text.ParseSearch(query) // the route refuses a bad one
-	for _, alternative := range search {
-		authors := 0
-		if len(alternative.Authors) == 1 && len(alternative.Terms())+len(alternative.Choices()) == 0 {
-			authors = len(alternative.Authors[0].Keys)
-		}
-		shards += max(1, authors)
-	}
-	return max(1, shards)
+	return max(1, len(search))
 }
 
 // charge takes tokens for work that is done, even those that the caller does not have yet.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -38,16 +39,26 @@ func (t thrifty) Search(ctx context.Context, request api.Request) (api.Answer[ap
 	if request.Suggest = request.Suggest && t.suggesting.TryAcquire(1); request.Suggest {
 		defer t.suggesting.Release(1)
 	}
+	ctx, authors := api.Metered(ctx)
 	answer, err := t.Peer.Search(ctx, request)
-	// Only the answer tells how many authors a username stands for.
-	unpaid := -leastShards(request.Query)
+	// Only the search tells how many authors a username or from:following stands for.
+	unpaid := int(authors.Load())/authorsPerToken - leastShards(request.Query)
 	for _, shard := range answer.Shards {
-		if shard.State != api.Skipped {
+		if shard.State != api.Skipped && !strings.HasPrefix(shard.Term, "from:") {
 			unpaid++
 		}
 	}
 	who, _ := ctx.Value(callerKey{}).(caller)
 	t.callers.charge(who, unpaid)
+	return answer, err
+}
+
+// People charges for the lists of the caller's circle.
+func (t thrifty) People(ctx context.Context, request api.Request) (api.Answer[api.Profile], error) {
+	ctx, lists := api.Metered(ctx)
+	answer, err := t.Peer.People(ctx, request)
+	who, _ := ctx.Value(callerKey{}).(caller)
+	t.callers.charge(who, int(lists.Load())/authorsPerToken)
 	return answer, err
 }
 

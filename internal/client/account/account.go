@@ -66,7 +66,7 @@ func Open(cfg Config) (*Account, error) {
 		listChanges: listChanges{latest: map[setName]*listChange{}},
 	}
 	a.ctx = a.chores.Open()
-	a.follows = follows.New(a.ctx, &a.chores, a.readFollows)
+	a.follows = follows.New(a.ctx, &a.chores, a.readFollows, a.uploadBacklog)
 	if err := publish.ResumeTime(a.store, a.clock); err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/client/follows"
@@ -68,6 +69,11 @@ func (a *Account) Follows(ctx context.Context, as string) (api.Follows, error) {
 		return api.Follows{}, api.ErrSetUnread
 	}
 	return api.Follows{Keys: keySet(keys).inHex()}, nil
+}
+
+func (a *Account) uploadBacklog() time.Duration {
+	backlog, _ := a.reader.Endpoint.SearchQueues()
+	return backlog
 }
 
 // readFollows adds this peer's pending and recent writes to a list that is changed here.

@@ -9,6 +9,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
@@ -26,23 +27,26 @@ const (
 	maxCopies = 4096
 )
 
+// Read returns whom a key follows.
+type Read func(context.Context, posting.Key) ([]posting.Key, error)
+
 // Lists holds the copies of one peer.
 type Lists struct {
-	ctx    context.Context
-	chores *async.Group
-	read   func(context.Context, posting.Key) ([]posting.Key, error)
-	places *semaphore.Weighted
+	ctx     context.Context
+	chores  *async.Group
+	read    Read
+	backlog func() time.Duration
+	places  *semaphore.Weighted
 
 	mu     sync.Mutex
 	copies *simplelru.LRU[posting.Key, *Copy]
 }
 
-// New returns lists that are read as chores, until ctx ends.
-func New(
-	ctx context.Context, chores *async.Group, read func(context.Context, posting.Key) ([]posting.Key, error),
-) *Lists {
+// New returns lists that are read as chores, until ctx ends. backlog is how long the peer's upload is spoken for.
+func New(ctx context.Context, chores *async.Group, read Read, backlog func() time.Duration) *Lists {
 	copies, _ := simplelru.NewLRU[posting.Key, *Copy](maxCopies, nil) // fails only for a size below 1
-	return &Lists{ctx: ctx, chores: chores, read: read, places: semaphore.NewWeighted(circleReads), copies: copies}
+	places := semaphore.NewWeighted(circleReads)
+	return &Lists{ctx: ctx, chores: chores, read: read, backlog: backlog, places: places, copies: copies}
 }
 
 // Copy is one read of a list, which may be under way.
@@ -81,45 +85,54 @@ func (c *Copy) Wait(ctx context.Context) (keys []posting.Key, sure bool) {
 	return c.now().keys, sure
 }
 
-// Of returns the copy of a key's list, and starts a new read if that is older than maxAge.
-func (l *Lists) Of(owner posting.Key, maxAge time.Duration) *Copy { return l.of(owner, maxAge, 0) }
+// Of returns the copy of a viewer's own list, and starts a new read if that is older than maxAge.
+func (l *Lists) Of(owner posting.Key, maxAge time.Duration) *Copy {
+	c, _ := l.of(owner, maxAge, l.read)
+	return c
+}
 
-// of takes so many of the places for the read. A viewer's own list takes none, so that it waits for no circle.
-func (l *Lists) of(owner posting.Key, maxAge time.Duration, places int64) *Copy {
+func (l *Lists) of(owner posting.Key, maxAge time.Duration, read Read) (_ *Copy, isNew bool) {
+	if owner == (posting.Key{}) { // an identity that is yet to be made
+		return finished(nil), false
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c := &Copy{began: time.Now(), done: make(chan struct{})}
-	if owner == (posting.Key{}) { // an identity that is yet to be made
-		return finished(nil)
-	}
 	if last, ok := l.copies.Get(owner); ok {
 		if async.Ready(last.done) && !last.sure {
 			maxAge = min(maxAge, Current)
 		}
 		if time.Since(last.began) < maxAge {
-			return last
+			return last, false
 		}
 		c.earlier = last.now()
 	}
 	l.copies.Add(owner, c)
-	if !l.chores.TryGo(func() { l.fill(c, owner, places) }) {
+	fill := func() {
+		defer close(c.done)
+		ctx, cancel := context.WithTimeout(l.ctx, readPatience)
+		defer cancel()
+		keys, err := read(ctx, owner)
+		c.keys, c.sure = keys, err == nil
+	}
+	if !l.chores.TryGo(fill) {
 		close(c.done)
 	}
-	return c
+	return c, true
 }
 
-func (l *Lists) fill(c *Copy, owner posting.Key, places int64) {
-	defer close(c.done)
-	ctx, cancel := context.WithTimeout(l.ctx, readPatience)
-	defer cancel()
-	if places > 0 {
-		if l.places.Acquire(ctx, places) != nil {
-			return
-		}
-		defer l.places.Release(places)
+// readInTurn reads a circle's list with the upload that searches leave over.
+func (l *Lists) readInTurn(ctx context.Context, owner posting.Key) ([]posting.Key, error) {
+	if err := l.places.Acquire(ctx, 1); err != nil {
+		return nil, err
 	}
-	keys, err := l.read(ctx, owner)
-	c.keys, c.sure = keys, err == nil
+	defer l.places.Release(1)
+	for wait := l.backlog(); wait > 0; wait = l.backlog() {
+		if !async.Sleep(ctx, wait) {
+			return nil, ctx.Err()
+		}
+	}
+	return l.read(ctx, owner)
 }
 
 func finished(keys []posting.Key) *Copy {
@@ -147,7 +160,10 @@ func (l *Lists) Forget(owner posting.Key) {
 func (l *Lists) Followers(ctx context.Context, circle, keys []posting.Key) (counts map[posting.Key]int, whole bool) {
 	copies, maxAge := make([]*Copy, len(circle)), max(Current, time.Duration(len(circle))*agePerFollow)
 	for i, member := range circle {
-		copies[i] = l.of(member, maxAge, 1)
+		var isNew bool
+		if copies[i], isNew = l.of(member, maxAge, l.readInTurn); isNew {
+			api.CountAuthorRead(ctx)
+		}
 	}
 	counts, whole = map[posting.Key]int{}, true
 	for _, key := range keys {

@@ -9,11 +9,10 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
-// AddProfiles gives an answer the profiles of its authors, within the time that its search has left. It leaves out
-// those that could not be read whole, since they may be out of date.
-func (r *Reader) AddProfiles(ctx context.Context, answer *api.Answer[api.Post], began time.Time) {
-	ctx, cancel := context.WithDeadline(ctx, began.Add(Deadline))
-	defer cancel()
+// AddProfiles gives an answer the profiles of its authors. It leaves out those that could not be read whole, since
+// they may be out of date.
+func (r *Reader) AddProfiles(ctx context.Context, answer *api.Answer[api.Post]) {
+	began := time.Now()
 	var mu sync.Mutex
 	var reads sync.WaitGroup
 	asked, profiles := map[string]bool{}, map[string]api.Profile{}
@@ -23,6 +22,7 @@ func (r *Reader) AddProfiles(ctx context.Context, answer *api.Answer[api.Post], 
 			continue
 		}
 		asked[post.Author] = true
+		api.CountAuthorRead(ctx)
 		reads.Go(func() {
 			found, _ := r.Profile(ctx, key) // it is partial if time runs out
 			mu.Lock()
@@ -33,5 +33,5 @@ func (r *Reader) AddProfiles(ctx context.Context, answer *api.Answer[api.Post], 
 		})
 	}
 	reads.Wait()
-	answer.Profiles, answer.TookMS = profiles, millisecondsSince(began)
+	answer.Profiles, answer.TookMS = profiles, answer.TookMS+millisecondsSince(began)
 }

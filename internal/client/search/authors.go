@@ -21,12 +21,17 @@ const (
 // among finds a query's posts by any of some authors. A word's replicas can filter by author, which takes one
 // shard unless the word is common. Once that would cost more than the authors' own shards, those give the rest.
 func (r *Reader) among(query *text.Query, authors []posting.Key, muted func(posting.Key) bool) finder {
-	if len(authors) == 1 {
+	// Lists of follows are read by the hundred, and so thriftily.
+	if len(authors) == 1 && !slices.Contains(query.Traits(), posting.FollowsLabel) {
 		return r.oneQuery(shard.MatchQuery(query.By(authors[0])), query, muted)
 	}
 	parts, wanted := make([]finder, len(authors)), map[posting.Key]bool{}
+	form, hasWords := query.String(), len(query.Terms())+len(query.Choices()) > 0
 	for i, author := range authors {
 		parts[i], wanted[author] = r.oneAuthor(query.By(author), muted), true
+		if len(authors) > fewAuthors && !muted(author) {
+			parts[i] = r.keepingPages(form+string(author[:]), !hasWords && !query.Narrows(), parts[i])
+		}
 		if i > 0 { // the first accounts for the query's words
 			parts[i] = unlessOver(parts[i], author)
 		}
@@ -37,7 +42,7 @@ func (r *Reader) among(query *text.Query, authors []posting.Key, muted func(post
 		}
 		return likelyShare(want, len(authors))
 	})
-	if len(authors) <= fewAuthors || len(query.Terms())+len(query.Choices()) == 0 {
+	if len(authors) <= fewAuthors || !hasWords {
 		return byAuthor
 	}
 	hidden := func(k posting.Key) bool { return !wanted[k] || muted(k) }

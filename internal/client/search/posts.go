@@ -63,6 +63,7 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 	if err != nil {
 		return answer, err
 	}
+	ctx = paging(ctx, request.Cursor != "")
 	within, cancel := r.inTime(ctx, Deadline-time.Since(start))
 	defer cancel()
 	if request.Patient {

@@ -48,10 +48,11 @@ type Reader struct {
 	// Rumours are of the queries that have the largest crowds.
 	Rumours hot.Rumours
 
-	relayed  recall
-	authors  *lru.Cache[posting.AuthorTag, posting.Key]
-	followed *lru.Cache[ring.Position, rememberedRoutes]
-	unlisted *lru.Cache[posting.Key, struct{}]
+	relayed     recall
+	authors     *lru.Cache[posting.AuthorTag, posting.Key]
+	followed    *lru.Cache[ring.Position, rememberedRoutes]
+	authorPages *lru.Cache[string, authorPage]
+	unlisted    *lru.Cache[posting.Key, struct{}]
 	// authorReads has a place for each author's shard that is being read as one of many.
 	authorReads chan struct{}
 	// seats has the tipper of each ticket that a live search has given a holder.
@@ -76,6 +77,7 @@ func New(cfg Config) *Reader {
 	r := &Reader{Config: cfg, authorReads: make(chan struct{}, authorsAtOnce)}
 	r.authors, _ = lru.New[posting.AuthorTag, posting.Key](knownAuthors) // fails only for a size below 1
 	r.followed, _ = lru.New[ring.Position, rememberedRoutes](followedKept)
+	r.authorPages, _ = lru.New[string, authorPage](authorPagesKept)
 	r.unlisted, _ = lru.New[posting.Key, struct{}](maxUnlisted)
 	r.relayed.served, _ = lru.New[hotQuery, servedBy](maxRecalled)
 	r.relayed.holders, _ = lru.New[shard.Shard, heldBy](maxRecalled)

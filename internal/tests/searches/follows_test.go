@@ -158,6 +158,48 @@ func TestTheRealPersonComesFirstAmongCopies(t *testing.T) {
 	})
 }
 
+func TestLaterPagesOfATimelineAskOnlyTheAuthorsWhoHaveRunOut(t *testing.T) {
+	InWorld(t, 8, 10000, func(t *testing.T, w *World) {
+		const authors, limit = 40, 5
+		home, others, posts := w.Peers[0], w.Peers[1], []string(nil)
+		for i := range authors {
+			Must(home.SetFollowed(w.Ctx, "", Must(others.CreateIdentity(w.Ctx, fmt.Sprint("a", i), "")).Key, true))
+		}
+		by := map[string]string{}
+		for range 100 {
+			as := fmt.Sprint("a", w.Rand.IntN(1+w.Rand.IntN(authors)))
+			id := w.Save(others, api.Draft{Text: "note", As: as}).ID
+			posts, by[id] = slices.Insert(posts, 0, id), as
+		}
+		time.Sleep(Due)
+		request, got := api.Request{Query: "from:following", Limit: limit}, []string(nil)
+		for page := 0; ; page++ {
+			ctx, reads := api.Metered(w.Ctx)
+			answer := Must(home.Search(ctx, request))
+			for _, post := range answer.Results {
+				got = append(got, post.ID)
+			}
+			if page == 1 && reads.Load() > authors/2 || answer.Partial {
+				t.Errorf("page %d read %d authors' shards; partial %v", page, reads.Load(), answer.Partial)
+			}
+			if page == 1 { // what has been kept of the next page is then out of date
+				for _, id := range posts[2*limit : 3*limit] {
+					Must(others.Delete(w.Ctx, id, by[id]))
+				}
+				posts = slices.Delete(posts, 2*limit, 3*limit)
+				time.Sleep(Due)
+			}
+			if answer.Next == nil {
+				break
+			}
+			request.Cursor = *answer.Next
+		}
+		if !slices.Equal(got, posts) {
+			t.Errorf("the pages have %d posts, want %d:\n%q\n%q", len(got), len(posts), got, posts)
+		}
+	})
+}
+
 func TestASearchBringsItsAuthorsProfiles(t *testing.T) {
 	InWorld(t, 8, 10000, func(t *testing.T, w *World) {
 		ana, _ := speak(w, w.Peers[1]), speak(w, w.Peers[2])

@@ -47,11 +47,12 @@ function drawAction(card, result) {
   const before = card.querySelector(".corner").lastElementChild;
   if (before === document.activeElement) card.focus({ preventScroll: true });
   if (owner) {
+    card.querySelector(".follow-key")?.remove();
     card.dataset.owner = owner.name;
     before.replaceWith(result.id ? button("Delete", () => deletePost(result, owner), { class: "plain delete" }) : element("span", { class: "badge" }, "you"));
   } else {
     delete card.dataset.owner;
-    before.replaceWith(muteButton(author));
+    before.replaceWith(followKeyButton(author), muteButton(author));
   }
 }
 
