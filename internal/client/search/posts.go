@@ -63,6 +63,7 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 	if err != nil {
 		return answer, err
 	}
+	ctx = paging(ctx, request.Cursor != "")
 	within, cancel := r.inTime(ctx, Deadline-time.Since(start))
 	defer cancel()
 	if request.Patient {
@@ -203,6 +204,9 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 	defer hedge.Stop()
 	started, running := 0, 0
 	startNext := func() {
+		if started == len(contenders) && ctx.Err() == nil && q.outOfTerms != nil {
+			q.outOfTerms()
+		}
 		if started == len(contenders) || started > 0 && (ctx.Err() != nil || stuck.timeLeft()+graceOf(ctx) <= 0) {
 			return
 		}
