@@ -78,9 +78,11 @@ func (r *Reader) wordsAfter(ctx context.Context, others api.Request, start strin
 	var posts []api.Post
 	if search, _ := text.ParseSearch(others.Query); len(search) == 1 {
 		others.Limit = api.DefaultLimit
-		for _, p := range r.prefetch(ctx, others, me) {
-			if p.request == others {
-				posts = p.posts
+		narrowed := others
+		narrowed.Query = strings.TrimSpace(others.Query + " " + vocabulary.Start(start))
+		for _, p := range r.prefetch(ctx, narrowed, me) {
+			if p.request == others || p.request == narrowed {
+				posts = append(posts, p.posts...)
 			}
 		}
 	}

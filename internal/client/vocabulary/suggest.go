@@ -40,7 +40,7 @@ func (c Common) Suggest(query string, search Search) []string {
 	slots, joined := text.Slots(query)
 	gaps := c.openGaps(slots, search)
 	found := c.shownBy(gaps, len(slots))
-	if len(found) == 0 || found[0].Change > Reworded {
+	if len(found) == 0 || found[0].Change > OneTypo {
 		found = append(c.tryGuesses(gaps, append(c.allCorrected(query), joined...), search), c.shownBy(gaps, len(slots))...)
 	}
 	slices.SortStableFunc(found, byOdds)
@@ -120,7 +120,7 @@ func (c Common) allCorrected(query string) []string {
 		if c[slots[i].Word] > 0 {
 			continue
 		}
-		if near := c.Corrections(slots[i].Word, nil); len(near) > 0 && near[0].Change == OneTypo {
+		if near := c.Corrections(slots[i].Word, nil); len(near) > 0 && near[0].Change <= OneTypo {
 			query, changes = slots[i].With(near[0].Term), changes+1
 			slots, _ = text.Slots(query)
 		}
@@ -132,12 +132,14 @@ func (c Common) allCorrected(query string) []string {
 }
 
 // tryGuesses returns those of some queries, and of its own guesses, that have a result.
-// It also reads on for the first open gap.
+// It also fills the first open gap with prefixes, by which replicas pick from a long list the words that begin alike.
 func (c Common) tryGuesses(gaps []*gap, queries []string, search Search) (found []candidate) {
 	open := slices.DeleteFunc(slices.Clone(gaps), func(g *gap) bool { return !g.open })
 	var requests []api.Request
-	if len(open) > 0 && len(open[0].posts) > 0 {
-		requests = append(requests, api.Request{Query: open[0].With(""), Limit: api.MaxLimit})
+	if len(open) > 0 && len(open[0].posts) > 0 && text.IsWord(open[0].Word) {
+		for _, prefix := range slices.Compact([]string{Start(open[0].Word), open[0].Word + "*"}) {
+			requests = append(requests, api.Request{Query: open[0].With(prefix)})
+		}
 	}
 	deep := len(requests)
 	var tried []candidate

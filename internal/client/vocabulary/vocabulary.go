@@ -20,12 +20,12 @@ type Change int
 
 // The changes.
 const (
-	// OneTypo is a letter that is wrong, missing or extra, or two that are swapped.
-	OneTypo Change = iota
 	// Reworded is another ending, a hyphen or a space.
-	Reworded
-	// Unfinished is a word that begins with the typed one.
+	Reworded Change = iota
+	// Unfinished is a word that begins with the typed one, which a typo seldom leaves it doing.
 	Unfinished
+	// OneTypo is a letter that is wrong, missing or extra, or two that are swapped.
+	OneTypo
 	TwoTypos
 	// Dropped is no word at all.
 	Dropped
@@ -64,10 +64,10 @@ func (c Common) Corrections(typed string, posts []api.Post) []Word {
 			typos = edlib.OSADamerauLevenshteinDistance(typed, term)
 		}
 		switch {
-		case typos == 1:
-			return OneTypo, true
 		case strings.HasPrefix(term, typed):
 			return Unfinished, true
+		case typos == 1:
+			return OneTypo, true
 		}
 		return TwoTypos, typos == 2 && letters >= leastForTwoTypos
 	})
@@ -76,6 +76,18 @@ func (c Common) Corrections(typed string, posts []api.Post) []Word {
 // Completions returns the longer words that begin with a folded one, the likeliest first.
 func (c Common) Completions(typed string, posts []api.Post) []Word {
 	return c.choose(typed, posts, func(term string) (Change, bool) { return Unfinished, strings.HasPrefix(term, typed) })
+}
+
+// Start returns a prefix query for the first two letters of a folded word or hashtag, or "" if it is shorter.
+func Start(typed string) string {
+	letters, n := []rune(typed), 2
+	if strings.HasPrefix(typed, "#") {
+		n++
+	}
+	if len(letters) < n {
+		return ""
+	}
+	return string(letters[:n]) + "*"
 }
 
 // choose offers hashtags for a hashtag, and plain words for a plain one.

@@ -39,7 +39,7 @@ func searchOf(texts []string, rounds, searches *int) Search {
 }
 
 func TestTheFirstSuggestionIsWhatWasMeant(t *testing.T) {
-	texts := slices.Concat(slices.Repeat([]string{"good night"}, 60), []string{
+	texts := slices.Concat(slices.Repeat([]string{"good night"}, 200), []string{
 		"storm: ferries cancelled", "a night in Zennor", "Christmas #throwback", "harbour lights",
 		"the lifeboat", "stationing",
 	})
