@@ -72,31 +72,19 @@ func (g *gather) isTried(claim shard.Handover) bool {
 }
 
 // tryClaims looks into the children of those that a read is waiting for, unless it has begun to.
-// That is worth a few shards from the fourth page on, and more only once no further page is likely to settle the matter.
+// A few lanes are worth that from the fourth page on, and many only once no further page is likely to settle the matter.
 func (s *scan) tryClaims(g *gather, driver *quorum.Driver[wire.Page], begun map[shard.Handover]bool) {
 	for _, claim := range g.untried {
-		evidence := evidenceOf(g.read.Shard, claim)
-		isEarly := len(evidence) > fewLanes || len(g.Answers()) < ring.Confirming
+		isEarly := claim.Lanes() > fewLanes || len(g.Answers()) < ring.Confirming
 		if begun[claim] || isEarly && !g.Late() && g.Waiting() {
 			continue
 		}
 		begun[claim] = true
 		driver.Meanwhile(func(ctx context.Context) func() {
-			found, sure := s.hasAnyRecord(ctx, evidence)
+			found, sure := s.hasAnyRecord(ctx, g.read.Shard.Children(claim))
 			return func() { g.hasRecords[claim] = found || !sure }
 		})
 	}
-}
-
-// evidenceOf returns shards of which one has a record if a claim is true. A term gets many lanes only for hundreds
-// of posts in that epoch or at the end of the last, and those spread over all of its lanes.
-func evidenceOf(parent shard.Shard, claim shard.Handover) []shard.Shard {
-	if claim.Width <= someLanes {
-		return parent.Children(claim)
-	}
-	start := claim.Range.Start
-	before := shard.Lanes(start-min(start, 1), fewLanes)
-	return slices.Concat(parent.Children(shard.Lanes(start, fewLanes)), parent.Children(before))
 }
 
 // hasAnyRecord reports whether some shards or their children have one, and if not, whether they have all said so.
