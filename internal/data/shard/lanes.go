@@ -50,6 +50,12 @@ func (s Shard) IsLane() bool {
 
 func (s Shard) takesLanes() bool { return s.IsHome() && s.Content() == Posts }
 
+// mayDraw reports whether any width sends an order to s. A lane takes the most while it is the last, so that is one
+// order in as many as its number.
+func (s Shard) mayDraw(order uint64) bool {
+	return s.Lane == 0 || s.LaneBits > 0 || laneFor(order, s.Lane) == s.Lane
+}
+
 // laneFor picks a record's lane, from 1 up, by Lamping and Veach's jump hash. A greater width moves a record only to a
 // new lane, so a delete that tries each width of its epoch goes to few.
 func laneFor(order uint64, width uint8) uint8 {

@@ -54,3 +54,19 @@ func TestLanesStayWhereTheyAre(t *testing.T) {
 		t.Errorf("the lane is %s", got)
 	}
 }
+
+func TestALaneSpansJustTheOrdersThatSomeWidthSendsToIt(t *testing.T) {
+	home := Word("storm").Shard
+	lanes := home.Children(Lanes(0, MaxWidth))
+	for order := range uint64(500) {
+		sent := map[Shard]bool{}
+		for width := range uint8(MaxWidth) {
+			sent[home.Child(Lanes(0, width+1), order)] = true
+		}
+		for _, lane := range lanes {
+			if lane.Spans(order) != sent[lane] {
+				t.Fatalf("lane %d spans order %d: %t", lane.Lane, order, !sent[lane])
+			}
+		}
+	}
+}
