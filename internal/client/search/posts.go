@@ -83,7 +83,7 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 	results, next := at.page(found, limit)
 	// Pages that borrow one after the other would leave too little upload for the next to end in time.
 	if request.Cursor != "" && next != nil && debt > 0 {
-		async.Sleep(within, r.Endpoint.SearchDebt()-debt)
+		async.Sleep(within, r.Endpoint.SearchDebt())
 	}
 	answer.Results = make([]api.Post, len(results))
 	for i, record := range results {
@@ -243,8 +243,8 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 		case n := <-heard:
 			if n == homeTroubled || n == runsDeep && started == 1 && isCloseRace(contenders) {
 				startNext()
-			} else if n == homeSwamped && started == 1 && len(contenders) > 1 {
-				begun <- contenders[1] // beside the first, which has not failed
+			} else if n == homeSwamped && started == 1 && len(contenders) > 1 && contenders[0].scan.width == 0 {
+				begun <- contenders[1] // beside the first, which has not failed. One with lanes needs no home for its page.
 			}
 		case c := <-done:
 			if running--; c.coverage.whole() && c.coverage.gap.Kind != wire.GapLost {
