@@ -45,10 +45,15 @@ func (s *scan) samplingFor(high posting.ID) sampling {
 	return sampling{fewLanes << min(max(len(s.pool.matcher.Terms())-1, 0), 4), uint64(now.UnixMicro())}
 }
 
-// expect adds the lanes that a term of some width has at the top of the scan, before the home has shown them.
-func (p *progress) expect(width uint8) {
+// expect adds the lanes at the top of the scan before the home has shown them, on the word of the map or of one
+// contact. They are only read sooner than the home would have them be.
+func (p *progress) expect() {
 	now := p.Verifier.Now()
 	top, span := min(p.high.Order(), posting.OrderAt(now)), hot.NotYetDue
+	width := shard.WidthAt(p.hints.get(p.home.Home).lanes, top)
+	if p.takesGuess() {
+		width = max(width, p.width)
+	}
 	if len(p.pool.matcher.Terms()) > 1 {
 		span = pageSpan
 	}
@@ -78,6 +83,16 @@ func (p *progress) holdsSpare() bool {
 	return p.relaying || awaited > 0 && len(p.notYetDue())*(p.lanesRead+awaited) >= p.least()*p.lanesRead
 }
 
+// likelyFromLanes is how many matches the lanes under way will bring, by those that have answered. Until one has,
+// they are taken to fill the page: the home has only older posts, and so says nothing of theirs.
+func (p *progress) likelyFromLanes() int {
+	awaited := quorum.Count(p.sources, func(s *source) bool { return s.reading && s.shard.IsLane() })
+	if p.lanesRead == 0 {
+		return min(awaited, 1) * p.want
+	}
+	return awaited * p.foundInLanes / p.lanesRead
+}
+
 // isCostly reports whether a lane is one of more than a crowd could read.
 func (s *source) isCostly() bool { return s.among > someLanes && !s.sampled }
 
@@ -101,8 +116,9 @@ func (p *progress) joinsWave(ctx context.Context, src *source) bool {
 	if src.shard.LaneBits > 0 { // those of earlier releases took turns, so the newest few mostly hold the page
 		return p.running < fewLanes || p.lanesRead >= fewLanes
 	}
-	isFellow := func(s *source) bool { return s.reading && s.shard.Range == src.shard.Range }
-	return src.expected || src.shard.IsLane() && slices.ContainsFunc(p.sources, isFellow)
+	// A lane's second page waits for the others' first, which mostly make it needless.
+	isFellow := func(s *source) bool { return s.reading && s.again == src.again && s.shard.Range == src.shard.Range }
+	return src.expected || src.first && !p.relaying || src.shard.IsLane() && slices.ContainsFunc(p.sources, isFellow)
 }
 
 // mayRead takes a read from a relay's ration. Costly lanes count a quarter, or no vote could cover a wide term that has

@@ -2,6 +2,7 @@ package search
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -29,6 +30,8 @@ type progress struct {
 	reads                                         sync.WaitGroup
 	done                                          chan reading
 	running, pages, lanesRead, scanned, allowance int
+	// foundInLanes counts the matches in the pages of lanesRead.
+	foundInLanes int
 	// beforeHome counts the expected lanes that are to be heard first. They mostly fill a page that proves itself, and then the home is spared.
 	beforeHome int
 }
@@ -55,9 +58,7 @@ func (s *scan) coverFrom(ctx context.Context, low, high posting.ID, shards ...sh
 	if s.relaying {
 		p.readOwnCopy(ctx)
 	}
-	if s.takesGuess() {
-		p.expect(s.width)
-	}
+	p.expect()
 	if s.relaying {
 		p.beforeHome = min(quorum.Count(p.sources, isSampled), fewLanes-1)
 	}
@@ -74,8 +75,7 @@ func (s *scan) coverFrom(ctx context.Context, low, high posting.ID, shards ...sh
 				return p.coverage
 			}
 		case <-told:
-			// Lanes on one contact's word are only read sooner than the home would have them be.
-			p.expect(shard.WidthAt(s.hints.get(s.home.Home).lanes, min(high.Order(), posting.OrderAt(s.Verifier.Now()))))
+			p.expect()
 			told = nil
 		case <-patience:
 			gap := p.gap // which may matter again further down
@@ -102,6 +102,11 @@ func (p *progress) skipHome(ctx context.Context) {
 	if told := p.hints.get(p.home.Home); len(p.given) > 0 || p.proofs || told.relayed || !told.swamped {
 		return
 	}
+	if p.expect(); len(p.sources) > 1 { // the lanes need not wait for it
+		p.beforeHome = 1
+		p.startReads(ctx)
+		p.beforeHome = 0
+	}
 	ctx, cancel := context.WithTimeout(ctx, p.Endpoint.LateRTT())
 	defer cancel()
 	async.Receive(ctx, p.hints.get(p.home.Home).witnessed)
@@ -110,7 +115,7 @@ func (p *progress) skipHome(ctx context.Context) {
 		return
 	}
 	ahead := p.frontier
-	ahead.sources, ahead.seen = slices.Clone(p.sources), map[shard.Shard]bool{}
+	ahead.sources, ahead.seen = slices.Clone(p.sources), maps.Clone(p.seen)
 	outlined := gathered{floor: posting.FirstAt(o.Vacant), handovers: o.Lanes}
 	if ahead.advance(reading{from: p.sources[0], gathered: outlined}, p.Verifier.Now()); len(ahead.sources) > 0 {
 		p.frontier, p.asOf = ahead, earlier(p.asOf, o.AsOf)
@@ -181,7 +186,7 @@ func (p *progress) startReads(ctx context.Context) bool {
 		return p.running > 0 // another wave of lanes would not be waited for
 	}
 	results := p.pool.results(p.low)
-	width, next := p.readsAtOnce(len(results)), p.sources[0]
+	width, next := p.readsAtOnce(len(results)+p.likelyFromLanes()), p.sources[0]
 	last := p.responded && !p.relaying && !next.shard.IsLane() && p.isLastWave(ctx)
 	if last && len(p.pool.matcher.Terms()) > 1 {
 		width = min(max(2*width, LastWaveReads), maxReads, len(p.sources))
@@ -214,9 +219,8 @@ func (p *progress) startReads(ctx context.Context) bool {
 		}
 		src.reading, p.running, p.allowance, running = true, p.running+1, p.allowance-1, running+btoi(!src.first)
 		padded := (width <= fewLanes || src.among > 0) && running <= maxReads/2 || last && width <= LastWaveReads
-		g := newGather(p.planRead(unhurried(ctx, p.Link()), src, p.lowFor(src, results), padded), p.pool)
-		g.flagged = p.doubtful
-		p.reads.Go(func() { p.done <- reading{src, p.drive(ctx, g, src.first), g} })
+		plan, flagged := p.planRead(unhurried(ctx, p.Link()), src, p.lowFor(src, results), padded), p.doubtful
+		p.reads.Go(func() { p.done <- p.read(ctx, src, plan, flagged) })
 	}
 	return p.running > 0
 }
@@ -252,6 +256,9 @@ func (p *progress) take(got reading) bool {
 	p.unmarked = append(p.unmarked, got.unmarked...)
 	p.lagging = p.lagging || got.lagging
 	p.pages, p.lanesRead, p.asOf = p.pages+1, p.lanesRead+btoi(got.from.shard.IsLane()), earlier(p.asOf, got.asOf)
+	if got.from.shard.IsLane() {
+		p.foundInLanes += got.by.matchesAbove(got.floor)
+	}
 	p.pool.noteWidths(got.handovers)
 	p.advance(got, p.Verifier.Now())
 	return true

@@ -77,9 +77,10 @@ func putCrowdedSecond(ctx context.Context, contenders []*contender) {
 	first.needed()
 	advice := async.Receive(ctx, first.advice)
 	if first.scan.crowded = advice.Crowded; advice.Crowded && len(contenders) > 1 {
-		// Common words are crowded too, so the other must be far less so.
+		// Common words are crowded too, so the other must be far less so, or have lanes for its crowd.
 		other := async.Receive(ctx, contenders[1].advice)
-		if contenders[1].scan.crowded = other.Crowded; advice.Crowd/2 > other.Crowd {
+		isSpread := first.level == 0 && contenders[1].scan.width > 0
+		if contenders[1].scan.crowded = other.Crowded; isSpread || advice.Crowd/2 > other.Crowd {
 			contenders[0], contenders[1] = contenders[1], first
 		}
 	}
