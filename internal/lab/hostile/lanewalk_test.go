@@ -9,7 +9,6 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 )
 
@@ -75,10 +74,7 @@ func TestAMemberPagesThroughManyLanesWithNoFlag(t *testing.T) {
 	simulate(t, 36, func(w *world) { w.check(w.pageThroughLanes(w.from(wordShard().Home)[20])) })
 }
 
-// It also has to look up each lane for each page.
-func TestKnownBugAClientsLongPagesThroughManyLanesRunOutOfTime(t *testing.T) {
-	knownbug.InOneOf(t, 5, func(t *testing.T) (bug error) {
-		simulate(t, 36, func(w *world) { bug = w.pageThroughLanes(w.reader) })
-		return bug
-	})
+// It also has to look up each lane.
+func TestAClientPagesThroughManyLanesWithNoFlag(t *testing.T) {
+	simulate(t, 36, func(w *world) { w.check(w.pageThroughLanes(w.reader)) })
 }

@@ -1,7 +1,6 @@
 package run
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/hostile"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/report"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
@@ -57,20 +55,9 @@ func TestASampleOfHandoverSchedules(t *testing.T) {
 }
 
 // Its lanes have rivals, so they mark live posts, and two replicas of many of them forge.
-// The audit's long pages then run out of time. They must say so, and every other promise must hold.
-func TestKnownBugTwoLiarsInManyLanesLeaveLongPagesFlaggedAndLacking(t *testing.T) {
-	knownbug.InOneOf(t, 16, func(t *testing.T) error {
-		record, _, err := runVirtually(t, plan.HandoverSchedule(3023), 24*time.Hour)
-		r := report.New(record)
-		isOther := func(v check.Violation) bool { return v.Kind != check.Lost || !v.Flagged }
-		if err != nil || slices.ContainsFunc(r.Violations, isOther) {
-			t.Fatalf("error %v: %s", err, r.Summary())
-		}
-		if len(r.Broken) > 0 {
-			return errors.New(r.Summary())
-		}
-		return nil
-	})
+func TestTwoLiarsInManyLanesLeaveLongPagesWhole(t *testing.T) {
+	t.Parallel()
+	mustPass(t, plan.HandoverSchedule(3023))
 }
 
 func TestARunWithoutItsHandoversFails(t *testing.T) {
