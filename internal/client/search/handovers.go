@@ -72,7 +72,7 @@ func (g *gather) isTried(claim shard.Handover) bool {
 }
 
 // tryClaims looks into the children of those that a read is waiting for, unless it has begun to.
-// A few lanes are worth that from the fourth page on, and many only once no further page is likely to settle the matter.
+// A few lanes are worth that from the fourth page on, and many only once no further page is likely to settle it.
 func (s *scan) tryClaims(g *gather, driver *quorum.Driver[wire.Page], begun map[shard.Handover]bool) {
 	for _, claim := range g.untried {
 		isEarly := claim.Lanes() > fewLanes || len(g.Answers()) < ring.Confirming

@@ -10,8 +10,9 @@ import (
 	"github.com/murmur-search/murmur/internal/net/transport"
 )
 
-// Each page of a walk reads the same lanes, and their lookups would be half of its upload. So their routes are
-// remembered as authors' are, for laneRoutesFor.
+// Each page of a walk, and each vote of a holder, reads the same lanes, whose lookups would be a third of its
+// upload. So their routes are remembered as authors' are, for laneRoutesFor. A root draws a few anew in each tick,
+// and has no time for a second try.
 const laneRoutesFor = time.Minute
 
 // read gets a source's page. It looks a lane up only if the routes that led to its last page give no sure one.
@@ -21,7 +22,7 @@ func (p *progress) read(ctx context.Context, src *source, plan readPlan, flagged
 		g.flagged = flagged
 		return reading{src, p.drive(ctx, g, src.first), g}
 	}
-	if !src.shard.IsLane() || p.relaying || len(plan.routes) > 0 {
+	if !src.shard.IsLane() || p.lanesAtOnce > 0 || len(plan.routes) > 0 {
 		return try(ctx, plan)
 	}
 	at, began := src.shard.Position(), time.Now()
