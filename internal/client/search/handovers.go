@@ -72,10 +72,11 @@ func (g *gather) isTried(claim shard.Handover) bool {
 }
 
 // tryClaims looks into the children of those that a read is waiting for, unless it has begun to.
-// Many lanes are worth that only once no further page is likely to settle the matter.
+// A few lanes are worth that from the fourth page on, and many only once no further page is likely to settle it.
 func (s *scan) tryClaims(g *gather, driver *quorum.Driver[wire.Page], begun map[shard.Handover]bool) {
 	for _, claim := range g.untried {
-		if begun[claim] || claim.Lanes() > fewLanes && !g.Late() && g.Waiting() {
+		isEarly := claim.Lanes() > fewLanes || len(g.Answers()) < ring.Confirming
+		if begun[claim] || isEarly && !g.Late() && g.Waiting() {
 			continue
 		}
 		begun[claim] = true
