@@ -48,11 +48,12 @@ function drawAction(card, result) {
   const before = card.querySelector(".corner").lastElementChild;
   if (before.contains(document.activeElement)) card.focus({ preventScroll: true });
   if (owner) {
+    card.querySelector(".follow-key")?.remove();
     card.dataset.owner = owner.name;
     before.replaceWith(result.id ? ownActions(result, owner) : element("span", { class: "badge" }, "you"));
   } else {
     delete card.dataset.owner;
-    before.replaceWith(muteButton(author));
+    before.replaceWith(followKeyButton(author), muteButton(author));
   }
 }
 
