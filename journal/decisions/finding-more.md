@@ -2,6 +2,8 @@
 
 ## Suggestions
 
+How the near queries are chosen has been replaced: see [typos](typos.md). When they are asked for stands.
+
 **The problem.** Matching is exact, and real queries miss posts by an ending, a hyphen or one word too many. Stemming would change every term, and make results that do not hold what was asked.
 So an empty answer tries near queries, and names those that have results.
 

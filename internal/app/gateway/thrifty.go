@@ -15,7 +15,7 @@ const (
 	// maxPreparing bounds the cores that strangers keep busy, since a new key's first write has its work done here.
 	maxPreparing    = 4
 	preparePatience = 20 * time.Second
-	// maxSuggesting bounds the requests for suggestions, which are up to eight searches each.
+	// maxSuggesting bounds the requests for suggestions, which are up to twelve searches each.
 	maxSuggesting = 2
 )
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -15,7 +16,7 @@ func (*scriptedPeer) Completions(_ context.Context, request api.Request) ([]stri
 	case request.Query != "night harb":
 		return nil, nil
 	case request.Patient:
-		return []string{"night harbour", "night <b>x</b>"}, nil
+		return []string{"night harbour", "night <b>x</b>", "night harbourmaster", "night harbinger"}, nil
 	}
 	return []string{"night harbour"}, nil
 }
@@ -24,8 +25,10 @@ func TestTheKeyboardTakesACompletion(t *testing.T) {
 	page := openScripted(t, &scriptedPeer{answers: map[string]api.Answer[api.Post]{
 		"night harbour": {Results: postsOf("night at the harbour")},
 	}})
+	page.do(chromedp.EmulateViewport(320, 640, chromedp.EmulateMobile))
 	page.fill("#query", "night harb")
 	page.sees("#completions", "<b>x</b>")
+	page.until(`document.documentElement.scrollWidth <= 320`)
 	page.picture("completions")
 	page.press(kb.Tab + kb.Enter)
 	page.sees("#results .text", "night at the harbour")

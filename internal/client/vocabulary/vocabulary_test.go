@@ -50,7 +50,7 @@ func TestTheFirstSuggestionIsWhatWasMeant(t *testing.T) {
 		"ferry cancelled -drill":  "ferries cancelled -drill",
 		"storm ferries walrus":    "storm ferries",
 		"night zennro":            "night zennor",
-		"chrsitmas":               "christmas",
+		"chridtmas":               "christmas",
 		"#throwb":                 "#throwback",
 		"harbuor ligths":          "harbour lights",
 		"life boat":               "lifeboat",
