@@ -21,7 +21,7 @@ Nothing is new on the wire or in the index.
 
 ## What it finds
 
-Five storing processes and a client on loopback held 10,000 real posts that no tuning had used. For each of 150 English posts, the client searched for some of its words of five letters or more.
+Five storing processes and a client on loopback held 10,000 real posts. No tuning had used these queries. For each of 150 English posts, the client searched for some of its words of five letters or more.
 A typo is a letter that is missing, extra or wrong, or a swap, at any place. An unfinished word lacks two letters. A post counts if it is on the first page of the query or of its first suggestion. A lone word counts if that suggestion is the word.
 
 | Query | Before | After |
