@@ -122,7 +122,9 @@ func (f *frontier) openLanes(lanes []shard.Shard, high posting.ID, now time.Time
 		if isPresent && i < f.sample.size && epoch.Start <= posting.OrderAt(now) {
 			src.among, src.sampled, src.spare = min(f.sample.size, n), true, false
 		}
-		f.addOnce(src)
+		if src.shard.MayDrawAny(f.low.Order(), high.Order()) {
+			f.addOnce(src)
+		}
 	}
 }
 

@@ -58,7 +58,7 @@ func TestLanesStayWhereTheyAre(t *testing.T) {
 func TestALaneSpansJustTheOrdersThatSomeWidthSendsToIt(t *testing.T) {
 	home := Word("storm").Shard
 	lanes := home.Children(Lanes(0, MaxWidth))
-	for order := range uint64(500) {
+	for order := uint64(0); order < 500_000; order += 1000 {
 		sent := map[Shard]bool{}
 		for width := range uint8(MaxWidth) {
 			sent[home.Child(Lanes(0, width+1), order)] = true

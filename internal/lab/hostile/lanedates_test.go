@@ -1,0 +1,46 @@
+package hostile
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// The term's width has grown, so a date's posts may lie in the lane of any of its widths.
+func TestASearchWithinAMillisecondReadsFewLanes(t *testing.T) {
+	simulate(t, 20, func(w *world) {
+		const gap, each = 700 * time.Microsecond, 100
+		var mu sync.Mutex
+		read := map[shard.Shard]bool{}
+		w.corrupt(w.members, onPages(func(_ *agent, r *wire.Read, _ *wire.Page) {
+			mu.Lock()
+			defer mu.Unlock()
+			read[r.Shard] = true
+		}))
+		newest := time.Now().Add(-time.Hour)
+		saved := w.plantLanes(newest, []spell{{shard.MaxWidth, each, gap}, {16, each, gap}, {4, each, gap}})
+		w.start()
+		for i := 0; i < len(saved)-1; i += 13 {
+			mu.Lock()
+			clear(read)
+			mu.Unlock()
+			since := newest.Add(-time.Duration(i+1) * gap).UTC()
+			until := since.Add(time.Millisecond)
+			query := fmt.Sprintf("%s since:%s until:%s", word, since.Format(time.RFC3339Nano), until.Format(time.RFC3339Nano))
+			answer := must(w.reader.Search(w.ctx, api.Request{Query: query}))
+			isRight := slices.EqualFunc(answer.Results, saved[i:i+2], func(p api.Post, id string) bool { return p.ID == id })
+			time.Sleep(time.Second)
+			mu.Lock()
+			if answer.Partial || !isRight || len(read) > shard.MaxWidth/4 {
+				w.Errorf("%d results from %d shards (partial: %t)", len(answer.Results), len(read), answer.Partial)
+			}
+			mu.Unlock()
+		}
+	})
+}
