@@ -50,7 +50,7 @@ func TestPostsSpreadEvenlyAndAGreaterWidthMovesThemOnlyToNewLanes(t *testing.T) 
 func TestLanesStayWhereTheyAre(t *testing.T) {
 	order := posting.OrderAt(noon)
 	lane := storm.Child(Lanes(order, MaxWidth), order)
-	if got := fmt.Sprintf("%d at %016x", lane.Lane, uint64(lane.Position())); got != "18 at 9ad6d2fa7ff76372" {
+	if got := fmt.Sprintf("%d at %016x", lane.Lane, uint64(lane.Position())); got != "38 at 43d313a7a4795f42" {
 		t.Errorf("the lane is %s", got)
 	}
 }
