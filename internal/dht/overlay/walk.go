@@ -206,7 +206,9 @@ func (w *walk[T]) start(ctx context.Context) bool {
 // send asks the first peer of the queue that no path has asked.
 func (w *walk[T]) send(ctx context.Context, p *path, queue *[]peerid.Peer) bool {
 	limit := maxHops
-	if w.rt.ep.PressedFor(w.class) { // then the silence may be of our own making, and more requests would prolong it
+	// Silence may be of our own making, and more requests would prolong it. But an answer shows that the first have
+	// left, and a search cannot wait for the others to time out.
+	if w.rt.ep.PressedFor(w.class) && (w.answers == 0 || w.class != transport.Search) {
 		limit = min(w.want+spareHops, limit)
 	}
 	for len(*queue) > 0 && len(w.asked) <= limit {

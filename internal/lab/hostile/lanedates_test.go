@@ -9,6 +9,8 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
+	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -41,6 +43,24 @@ func TestASearchWithinAMillisecondReadsFewLanes(t *testing.T) {
 				w.Errorf("%d results from %d shards (partial: %t)", len(answer.Results), len(read), answer.Partial)
 			}
 			mu.Unlock()
+		}
+	})
+}
+
+// A reader of many lanes sends ahead of its budget. One of so many lookups is sure to begin with silent contacts.
+func TestSilentContactsHoldUpNoneOfManyLanes(t *testing.T) {
+	simulate(t, 60, func(w *world) {
+		crowd := w.addCrowd(10)
+		for i := 0; i < len(w.members); i += 4 {
+			w.corrupt(w.members[i:i+1], shun(transport.ErrSilent, always, overlay.LookupMethod.Code))
+		}
+		w.plantLanes(time.Now().Add(-time.Hour), []spell{{48, 200, time.Millisecond}})
+		w.start()
+		query := word + " until:" + time.Now().Add(-time.Minute).UTC().Format(time.RFC3339Nano)
+		for _, reader := range crowd {
+			if answer := must(reader.Search(w.ctx, api.Request{Query: query})); answer.Partial {
+				w.Errorf("a page of %d results is flagged after %.0f ms", len(answer.Results), answer.TookMS)
+			}
 		}
 	})
 }
