@@ -1,0 +1,80 @@
+package writes_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+)
+
+// Three devices edit and delete some posts while they come and go, and members restart.
+func TestRandomEditsAndDeletesOfPostsEndAlikeUnderEveryWord(t *testing.T) {
+	InWorld(t, 9, 1000, func(t *testing.T, w *World) {
+		rng, words := rand.New(rand.NewPCG(rand.Uint64(), 0)), Numbered("w", 6)
+		members, phone := slices.Clone(w.Peers), w.Phone()
+		devices := []*Peer{phone, w.LaptopOf(phone), w.LaptopOf(phone)}
+		textFor := func(step int) string {
+			return fmt.Sprint(words[rng.IntN(len(words))], " ", words[rng.IntN(len(words))], " step", step)
+		}
+		var ids []string
+		want := map[string]string{} // the last text that was taken, or none once a delete was
+		for i := range 5 {
+			text := textFor(-i)
+			ids = append(ids, w.Save(devices[i%3], api.Draft{Text: text}).ID)
+			want[ids[i]] = text
+		}
+		for step := range 70 {
+			device, id := devices[rng.IntN(3)], ids[rng.IntN(len(ids))]
+			switch act := rng.IntN(30); {
+			case act < 6:
+				Offline(device, act < 3)
+			case act < 9:
+				w.Restart(device)
+			case act == 9:
+				w.Restart(members[1+rng.IntN(len(members)-1)])
+			case act == 10:
+				Must(device.Delete(w.Ctx, id, ""))
+				delete(want, id)
+			default:
+				text := textFor(step)
+				_, err := device.Edit(w.Ctx, id, api.Edit{Text: text})
+				if _, lives := want[id]; err == nil && lives {
+					want[id] = text
+				} else if err != nil && !errors.Is(err, api.ErrUnavailable) && (lives || !errors.Is(err, api.ErrNotFound)) {
+					t.Fatalf("step %d: %v", step, err)
+				}
+			}
+			time.Sleep(time.Second)
+		}
+		for _, device := range devices {
+			Offline(device, false)
+		}
+		for _, device := range devices {
+			w.Drain(device)
+		}
+		time.Sleep(time.Minute)
+		for _, word := range words {
+			expectUnder(w, word, want)
+		}
+	})
+}
+
+// expectUnder checks that a word finds those of some texts, by id, that have it.
+func expectUnder(w *World, word string, texts map[string]string) {
+	answer, found := Must(w.Peers[0].Search(w.Ctx, api.Request{Query: word})), map[string]string{}
+	for _, post := range answer.Results {
+		found[post.ID] = post.Text
+	}
+	want := maps.Clone(texts)
+	maps.DeleteFunc(want, func(_, text string) bool { return !strings.Contains(text, word) })
+	if answer.Partial || !maps.Equal(found, want) {
+		w.T.Errorf("%s finds %q, want %q; partial: %v", word, found, want, answer.Partial)
+	}
+}
