@@ -122,9 +122,7 @@ func (f *frontier) openLanes(lanes []shard.Shard, high posting.ID, now time.Time
 		if isPresent && i < f.sample.size && epoch.Start <= posting.OrderAt(now) {
 			src.among, src.sampled, src.spare = min(f.sample.size, n), true, false
 		}
-		if src.shard.MayDrawAny(f.low.Order(), high.Order()) {
-			f.addOnce(src)
-		}
+		f.addOnce(src)
 	}
 }
 

@@ -10,8 +10,6 @@ const (
 	EpochDepth = 64 - 30
 	// MaxWidth is the most lanes that a term has, and that a reader asks at once.
 	MaxWidth = 64
-	// drawBits gives the posts of each millisecond one lane, so that a search among few dates reads few lanes.
-	drawBits = 10
 )
 
 // EpochAt returns the epoch that holds order.
@@ -58,21 +56,11 @@ func (s Shard) mayDraw(order uint64) bool {
 	return s.Lane == 0 || s.LaneBits > 0 || laneFor(order, s.Lane) == s.Lane
 }
 
-// MayDrawAny reports whether it does so for any order from first to last.
-func (s Shard) MayDrawAny(first, last uint64) bool {
-	for draw := max(first, s.times().Start) >> drawBits; draw <= min(last, s.times().Last())>>drawBits; draw++ {
-		if s.mayDraw(draw << drawBits) {
-			return true
-		}
-	}
-	return false
-}
-
 // laneFor picks a record's lane, from 1 up, by Lamping and Veach's jump hash. A greater width moves a record only to a
 // new lane, so a delete that tries each width of its epoch goes to few.
 func laneFor(order uint64, width uint8) uint8 {
 	var draws rand.PCG // whose sequence is specified
-	draws.Seed(order>>drawBits, order>>drawBits)
+	draws.Seed(order, order)
 	for lane := uint64(1); ; {
 		next := lane<<32/(draws.Uint64()>>32+1) + 1
 		if next > uint64(width) {

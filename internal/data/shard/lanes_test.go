@@ -50,7 +50,7 @@ func TestPostsSpreadEvenlyAndAGreaterWidthMovesThemOnlyToNewLanes(t *testing.T) 
 func TestLanesStayWhereTheyAre(t *testing.T) {
 	order := posting.OrderAt(noon)
 	lane := storm.Child(Lanes(order, MaxWidth), order)
-	if got := fmt.Sprintf("%d at %016x", lane.Lane, uint64(lane.Position())); got != "38 at 43d313a7a4795f42" {
+	if got := fmt.Sprintf("%d at %016x", lane.Lane, uint64(lane.Position())); got != "18 at 9ad6d2fa7ff76372" {
 		t.Errorf("the lane is %s", got)
 	}
 }
@@ -58,7 +58,7 @@ func TestLanesStayWhereTheyAre(t *testing.T) {
 func TestALaneSpansJustTheOrdersThatSomeWidthSendsToIt(t *testing.T) {
 	home := Word("storm").Shard
 	lanes := home.Children(Lanes(0, MaxWidth))
-	for order := uint64(0); order < 500_000; order += 1000 {
+	for order := range uint64(500) {
 		sent := map[Shard]bool{}
 		for width := range uint8(MaxWidth) {
 			sent[home.Child(Lanes(0, width+1), order)] = true
