@@ -165,7 +165,7 @@ func (r *Replica) serveMigrated(_ context.Context, _ peerid.Peer, from ring.Posi
 	if !view.Covers(from) {
 		return 0, nil
 	}
-	owes, err := store.Read(r.Store, owesMigration)
+	owes, err := store.Read(r.Store, func(tx store.Reader) bool { return owesMigration(tx) || r.Courier.OwesCards(tx) })
 	for _, member := range view.Successors(from, ring.Replicas) {
 		switch own := min(member.Pos-from, wholeRing-1) + 1; {
 		case !r.RoleAt(member.Pos).Current: // it may have yet to copy some old posts
