@@ -63,6 +63,7 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 	if err != nil {
 		return answer, err
 	}
+	ctx = paging(ctx, request.Cursor != "")
 	within, cancel := r.inTime(ctx, Deadline-time.Since(start))
 	defer cancel()
 	if request.Patient {
@@ -83,7 +84,7 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 	results, next := at.page(found, limit)
 	// Pages that borrow one after the other would leave too little upload for the next to end in time.
 	if request.Cursor != "" && next != nil && debt > 0 {
-		async.Sleep(within, r.Endpoint.SearchDebt()-debt)
+		async.Sleep(within, r.Endpoint.SearchDebt())
 	}
 	answer.Results = make([]api.Post, len(results))
 	for i, record := range results {
@@ -203,6 +204,9 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 	defer hedge.Stop()
 	started, running := 0, 0
 	startNext := func() {
+		if started == len(contenders) && ctx.Err() == nil && q.outOfTerms != nil {
+			q.outOfTerms()
+		}
 		if started == len(contenders) || started > 0 && (ctx.Err() != nil || stuck.timeLeft()+graceOf(ctx) <= 0) {
 			return
 		}
@@ -243,8 +247,8 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 		case n := <-heard:
 			if n == homeTroubled || n == runsDeep && started == 1 && isCloseRace(contenders) {
 				startNext()
-			} else if n == homeSwamped && started == 1 && len(contenders) > 1 {
-				begun <- contenders[1] // beside the first, which has not failed
+			} else if n == homeSwamped && started == 1 && len(contenders) > 1 && contenders[0].scan.width == 0 {
+				begun <- contenders[1] // beside the first, which has not failed. One with lanes needs no home for its page.
 			}
 		case c := <-done:
 			if running--; c.coverage.whole() && c.coverage.gap.Kind != wire.GapLost {
