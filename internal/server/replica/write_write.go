@@ -86,10 +86,16 @@ func (r *Replica) acknowledge(
 	hasRoom := summons.Summoned(ctx) || r.Endpoint.StoresRank(rank)
 	// The record is taken even if there is no room for the answer, or a fellow would have to send it.
 	answer, err := r.underLease(ctx, s, named, run)
-	if !hasRoom {
+	if !hasRoom || !answer.Serving && r.withholdsExcuses(ctx) {
 		return wire.Reply[wire.Written]{}, transport.ErrSilent // a refusal would cost as much as an acknowledgement
 	}
 	return r.withReceipt(answer, named, asked), err
+}
+
+// withholdsExcuses reports whether writers hear nothing while this replica cannot serve them. Telling a backlog of
+// them, again and again, would take the upload that the polls and copies for a lease need.
+func (r *Replica) withholdsExcuses(ctx context.Context) bool {
+	return !summons.Summoned(ctx) && r.Endpoint.ShortOfUpload()
 }
 
 func (r *Replica) underLease(
