@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/bits"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,6 +50,9 @@ type delivery struct {
 	lane       shard.Shard
 	laneHinted bool
 	laneTries  int
+	// reached are the shards that have saved a record which goes several ways, and replaced says that one held its post.
+	reached  []shard.Shard
+	replaced bool
 	// divided counts the rounds that a minority's hand-over has spoilt at one shard.
 	divided   int
 	dividedAt shard.Shard
@@ -79,10 +83,13 @@ type delivery struct {
 
 func (d *delivery) hasQuorum() bool { return bits.OnesCount8(d.acked) >= ring.Quorum }
 
-// nextPause is the wait before a try.
-func (d *delivery) nextPause() time.Duration {
+// nextPause is the wait before a try. follows says that it is a duty at which somebody else has had the first go.
+func (d *delivery) nextPause(follows bool) time.Duration {
 	if !d.queued.IsZero() || !d.tried {
 		return 0
+	}
+	if follows && d.setback != nil && d.setback.swamped {
+		return swampedDutyPause
 	}
 	d.pause = longer(d.pause)
 	return d.pause
@@ -184,9 +191,12 @@ func (p *Publisher) current(pass *wire.Pass) bool {
 // deliver makes one try at a term, and reports false if its replicas will not take the admission. It must pay for each further round.
 func (j *job) deliver(d *delivery, record *posting.Record, t *ticket, pay func() bool) (admitted bool) {
 	admitted = true
-	paid, replaced := true, false
+	paid := true
 	var follow func(to shard.Shard, hinted bool, depth int) bool
 	follow = func(to shard.Shard, hinted bool, depth int) (saved bool) {
+		if slices.Contains(d.reached, to) {
+			return true
+		}
 		if depth > shard.LongestChain || !paid && !pay() {
 			return false
 		}
@@ -211,7 +221,10 @@ func (j *job) deliver(d *delivery, record *posting.Record, t *ticket, pay func()
 		} else if !h.hinted {
 			d.refuted = 0
 		}
-		admitted, replaced = admitted && !h.notAdmitted, replaced || h.replaced
+		admitted, d.replaced = admitted && !h.notAdmitted, d.replaced || h.replaced
+		if h.saved && len(h.onward) == 0 && depth > 0 {
+			d.reached = append(d.reached, to)
+		}
 		if depth == 1 && record.IsOriginal() && to.InLane() && !h.unconfirmed {
 			d.lane, d.laneHinted = to, hinted
 		}
@@ -224,7 +237,7 @@ func (j *job) deliver(d *delivery, record *posting.Record, t *ticket, pay func()
 				break
 			}
 		}
-		if h.saved && h.hinted && !record.IsOriginal() && !replaced {
+		if h.saved && h.hinted && !record.IsOriginal() && !d.replaced {
 			d.refuted = maxRefuted // the post is somewhere that the contact did not name
 			return follow(to, false, depth)
 		}
