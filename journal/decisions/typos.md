@@ -73,3 +73,12 @@ All six peers and the caller shared two cores, in one run.
 | The command, with its start (20 calls) | 35 / 43 | |
 
 A request for suggestions makes three to eight searches on average, and takes 5 to 50 ms of the reader's processor, the most for a lone word. Completions make up to two searches for each word after the first, and one for each letter of a name.
+
+In `murmur-lab tail --parts rare`, suggestions follow each empty answer. With only their choice changed, one seed gave these. The p99s of one seed prove no gain.
+
+| Suggestions | p50 / p99, ms | p99 of several words | Flagged | kB a search |
+|---|---|--:|--:|--:|
+| before | 146 / 382 | 298 | 0.75% | 79.7 |
+| after | 147 / 345 | 332 | 0.80% | 72.6 |
+
+The lab asks for no completions, so their load at full size is not measured.
