@@ -1,7 +1,7 @@
 // Says what an answer is worth: whether it is whole, and which shards gave it.
 import { explain } from "./api.js";
 import { byId, count, element, searchLink, setText } from "./dom.js";
-import { sayForms } from "./loose.js";
+import { isAddedForm, sayForms } from "./loose.js";
 import { isAnyoneMuted, isMuted, mutable, muteButton } from "./mute.js";
 import { nameLabel } from "./names.js";
 import { isAnyDeletePending } from "./outbox.js";
@@ -105,7 +105,7 @@ function nameMuted(keys) {
 export function drawShards(all) {
   if (all === drawn) return; // one of them may be open
   drawn = all;
-  const shards = all.map((shard) => ({ ...shard, term: shard.term.replace(/^((?:from|author|to|reply|root|quote):[\w-]{8})[\w-]+$/, "$1…") }));
+  const shards = all.filter(({ term, state }) => state === "missing" || !isAddedForm(term)).map((shard) => ({ ...shard, term: shard.term.replace(/^((?:from|author|to|reply|root|quote):[\w-]{8})[\w-]+$/, "$1…") }));
   if (shards.length > maxChips) shards.sort((a, b) => states.indexOf(a.state) - states.indexOf(b.state));
   const rest = shards.length - maxChips;
   byId("shards").replaceChildren(...shards.slice(0, maxChips).map(shardChip), rest > 0 ? element("span", { class: "shard" }, `and ${rest} more`) : "");

@@ -4,12 +4,20 @@ import { byId, element, searchLink } from "./dom.js";
 /** The parameters that make a search loose. */
 export const loosely = { loose: true, language: navigator.language };
 
+let added = [];
+
+/** The shards of the forms would crowd out those of the words. @param {string} term */
+export const isAddedForm = (term) => added.includes(term);
+
 /**
  * @param {string} typed
  * @param {string} [ran] the query that the answer names
  * @param {boolean} [isEmpty] nothing matches
  */
 export function sayForms(typed, ran = typed, isEmpty = false) {
+  const wordsOf = (query) => query.toLowerCase().normalize("NFD").replace(/[\u0300-\u036f]/g, "").match(/[\p{L}\p{M}]+/gu) ?? [];
+  const typedWords = new Set(wordsOf(typed));
+  added = wordsOf(ran).filter((word) => !typedWords.has(word));
   const line = byId("forms");
   const either = isEmpty && !typed.includes('"') ? typed.replaceAll(" or ", " OR ") : typed;
   if (line.dataset.shown === either + ran) return;
