@@ -34,6 +34,8 @@ function isAtOrBelow(post, other) {
 /** Moving the list would lose the member's place, or put another post under their finger. */
 const isBeingRead = () => list.getBoundingClientRect().top < 0 || list.contains(document.activeElement);
 
+const listTop = () => list.getBoundingClientRect().top + scrollY;
+
 function isInView(card) {
   const { top, bottom } = card.getBoundingClientRect();
   return bottom > 0 && top < innerHeight;
@@ -84,14 +86,15 @@ export class Results {
       this.draw();
       renewLabels(list);
       this.#place.focus?.focus({ preventScroll: true });
-      scrollTo(0, this.#place.scroll);
+      // What stands above the list may have changed its height.
+      scrollTo(0, this.#place.scroll && this.#place.scroll + listTop() - this.#place.listTop);
     }
     this.refresh();
   }
 
   leave() {
     if (!this.#isFromBefore) this.#leftAt = Date.now();
-    this.#place = { scroll: scrollY, focus: list.contains(document.activeElement) ? document.activeElement : null };
+    this.#place = { scroll: scrollY, listTop: listTop(), focus: list.contains(document.activeElement) ? document.activeElement : null };
     this.#loading?.abort();
     this.#suggesting?.abort();
     this.#loading = null;
