@@ -103,10 +103,8 @@ func (r *Reader) choicesByRarity(matcher *shard.Matcher, query *text.Query) [][]
 
 // unreadSpellings accounts for the words that have several, as they were typed.
 func unreadSpellings(query *text.Query) (accounts []api.ShardAnswer) {
-	for _, choice := range query.Choices() {
-		for _, term := range shard.Words(choice[0]) {
-			accounts = append(accounts, skipped(term))
-		}
+	for _, term := range shard.Words(query.NamedChoices()) {
+		accounts = append(accounts, skipped(term))
 	}
 	return accounts
 }

@@ -50,6 +50,9 @@ func (q *Query) requireAny(list string) error {
 		}
 	}
 	q.require(all[0], []respelling{{to: 1, others: all[1:]}})
+	for _, word := range words {
+		q.named = addTerm(q.named, word)
+	}
 	return nil
 }
 

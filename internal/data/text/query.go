@@ -34,6 +34,7 @@ type Query struct {
 	excluded []pattern
 	terms    []string
 	choices  [][][]string
+	named    []string // the terms of the choices that were typed
 	typed    []string // the terms as they were spelled
 }
 
@@ -100,6 +101,9 @@ func (q *Query) Terms() []string { return slices.Clone(q.terms) }
 // Choices returns, for each required word that has several spellings, the terms of each, the typed one
 // first. A matching post has all the terms of one spelling of every such word. Callers must not change it.
 func (q *Query) Choices() [][][]string { return q.choices }
+
+// NamedChoices returns the terms of those spellings of the Choices that the query names. Callers must not change it.
+func (q *Query) NamedChoices() []string { return q.named }
 
 // String returns the query in a canonical form, which parses back to the same query.
 func (q *Query) String() string {
@@ -214,7 +218,8 @@ func (q *Query) require(p pattern, choices []respelling) {
 	q.required = append(q.required, p)
 	q.terms = p.addTerms(q.terms)
 	for _, c := range p.choices {
-		q.choices = append(q.choices, p.termsOf(c))
+		spellings := p.termsOf(c)
+		q.choices, q.named = append(q.choices, spellings), append(q.named, spellings[0]...)
 	}
 }
 
