@@ -54,7 +54,7 @@ func TestBackShowsNoOlderProfile(t *testing.T) {
 	page.sees("#results", "no address")
 
 	_, release := link.hold("GET /v1/people")
-	page.holds("history.back()")
+	page.holds("history.go(-2)")
 	page.hasValue("#query", "@ana")
 	if page.holds(`document.querySelector("#results").textContent.includes("Old")`) {
 		t.Error("Back shows the older profile")
@@ -75,7 +75,7 @@ func TestBackShowsNoOlderNameOnAPost(t *testing.T) {
 	page.sees("#summary", "Could not ask")
 	page.fill("#query", "@ana")
 	page.sees("#results .name", "New Name")
-	page.holds("history.back()")
+	page.holds("history.go(-2)")
 	page.sees("#results .text", "hello")
 	page.sees("#results .name", "New Name")
 }
