@@ -3,7 +3,10 @@ package web_test
 import (
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/text"
 )
 
 func TestBackReturnsToTheSearchThatWasTypedBefore(t *testing.T) {
@@ -34,4 +37,17 @@ func TestALowerCaseOrThatFindsNothingGetsAHint(t *testing.T) {
 	page.sees("#forms a", "walrus OR dawn")
 	page.click("#forms a")
 	page.sees("#results .text", "at dawn")
+}
+
+func TestWhatWasSearchedForFitsAPhone(t *testing.T) {
+	const typed = "ferries cancelled today"
+	peer := &scriptedPeer{answers: map[string]api.Answer[api.Post]{
+		typed: {Query: text.Loosen(typed, ""), Results: postsOf("The ferry is cancelled today")},
+	}}
+	page := openScripted(t, peer)
+	page.do(chromedp.EmulateViewport(360, 740))
+	page.fill("#query", typed)
+	page.sees("#forms", "ferries OR ferry")
+	page.until(`document.querySelector("#forms a").getBoundingClientRect().right <= 360`)
+	page.picture("loose-phone")
 }
