@@ -61,6 +61,11 @@ type Sight struct {
 func (w *Heat) Saw(watch Watch, sight Sight, now time.Time) (propose []shard.Handover) {
 	width, epoch, hot := watch.Lanes.Width, watch.Lanes.Range, true
 	if sight.Counted {
+		// Only a count that calls for more lanes is confirmed. Any other is one lane's, and shortage would double its
+		// error, so it raises the rate only by as much as it has looked.
+		if sight.Rate > w.rate && sight.Rate <= w.LanesRate(width) {
+			sight.Rate = w.rate + (sight.Rate-w.rate)*watch.Look.Seconds()/WatchEvery.Seconds()
+		}
 		// Two liars could be behind the count of a single lane.
 		w.rate = min(sight.Rate, flareWidth*w.LanesRate(width))
 		hot = w.rate >= coolShare*w.HomeRate
