@@ -9,10 +9,23 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
+// profilesTime is the part of a search's time that is kept for its authors' profiles.
+const profilesTime = 400 * time.Millisecond
+
+// timeFor returns how long a request's posts may take.
+func timeFor(request api.Request) time.Duration {
+	if request.Profiles {
+		return Deadline - profilesTime
+	}
+	return Deadline
+}
+
 // AddProfiles gives an answer the profiles of its authors. It leaves out those that could not be read whole, since
 // they may be out of date.
 func (r *Reader) AddProfiles(ctx context.Context, answer *api.Answer[api.Post]) {
-	began := time.Now()
+	began, took := time.Now(), time.Duration(answer.TookMS*float64(time.Millisecond))
+	ctx, cancel := context.WithTimeout(ctx, max(Deadline-took, profilesTime))
+	defer cancel()
 	var mu sync.Mutex
 	var reads sync.WaitGroup
 	asked, profiles := map[string]bool{}, map[string]api.Profile{}

@@ -64,7 +64,7 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 		return answer, err
 	}
 	ctx = paging(ctx, request.Cursor != "")
-	within, cancel := r.inTime(ctx, Deadline-time.Since(start))
+	within, cancel := r.inTime(ctx, timeFor(request)-time.Since(start))
 	defer cancel()
 	if request.Patient {
 		within, cancel = r.patiently(ctx, stride{})
