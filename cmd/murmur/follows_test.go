@@ -17,6 +17,8 @@ func TestFollowingByTheCommand(t *testing.T) {
 	here.run(0, "Nobody is followed", "follow", "--as", "fan")
 	here.run(0, "Anybody on the network can see", "follow", post.ID, "--as", "fan")
 	here.run(0, "encore", "search", "from:following", "--as", "fan")
+	there.run(0, "", "profile", "--as", "idol", "--username", "encoreidol")
+	here.run(0, "You follow:", "people", "encoreidol", "--as", "fan")
 	there.run(0, idol, "follow", "--as", fan)
 	here.run(2, "give @NAME", "follow", "idol", "--as", "fan")
 	here.run(1, "no identity named", "follow", idol, "--as", "fam")

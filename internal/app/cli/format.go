@@ -56,6 +56,12 @@ func printPost(out io.Writer, post api.Post, username string) {
 }
 
 func printProfile(out io.Writer, profile api.Profile) {
+	// This has an unindented line of its own, which no name or bio can imitate.
+	if profile.Followed {
+		fmt.Fprintln(out, "You follow:")
+	} else if profile.FollowedBy > 0 {
+		fmt.Fprintf(out, "Followed by %d whom you follow:\n", profile.FollowedBy)
+	}
 	fmt.Fprintln(out, strings.TrimSpace(byline(profile.Key, profile.Username)+"  "+text.Printable(profile.DisplayName)))
 	printIndented(out, profile.Bio)
 	printPayload(out, profile.Payload)

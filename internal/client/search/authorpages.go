@@ -29,16 +29,21 @@ func paging(ctx context.Context, isLater bool) context.Context {
 	return context.WithValue(ctx, pagingKey{}, isLater)
 }
 
-// keepingPages keeps what find reads for a page, under a name for its query, and gives it to later pages.
+// NoteWritten outdates an author's kept pages, so that a member's own delete or edit shows on the next page.
+func (r *Reader) NoteWritten(author posting.Key) { r.written.Add(author, time.Now()) }
+
+// keepingPages keeps what find reads for a page, under its author and query, and gives it to later pages.
 // isFeed says that the query matches all of an author's posts.
-func (r *Reader) keepingPages(name string, isFeed bool, find finder) finder {
+func (r *Reader) keepingPages(author posting.Key, query string, isFeed bool, find finder) finder {
 	return func(ctx context.Context, q quest) finding {
 		isLater, isPage := ctx.Value(pagingKey{}).(bool)
 		if !isPage {
 			return find(ctx, q)
 		}
+		name := query + string(author[:])
 		kept, ok := r.authorPages.Get(name)
-		ok = ok && time.Since(kept.at) < hot.MaxAge
+		written, _ := r.written.Peek(author)
+		ok = ok && time.Since(kept.at) < hot.MaxAge && kept.at.After(written)
 		if ok && isLater && q.high.Compare(kept.high) <= 0 && q.high.Compare(kept.floor) >= 0 {
 			return kept.within(q)
 		}

@@ -30,7 +30,7 @@ func (r *Reader) among(query *text.Query, authors []posting.Key, muted func(post
 	for i, author := range authors {
 		parts[i], wanted[author] = r.oneAuthor(query.By(author), muted), true
 		if len(authors) > fewAuthors && !muted(author) {
-			parts[i] = r.keepingPages(form+string(author[:]), !hasWords && !query.Narrows(), parts[i])
+			parts[i] = r.keepingPages(author, form, !hasWords && !query.Narrows(), parts[i])
 		}
 		if i > 0 { // the first accounts for the query's words
 			parts[i] = unlessOver(parts[i], author)

@@ -48,9 +48,11 @@ type Reader struct {
 	// Rumours are of the queries that have the largest crowds.
 	Rumours hot.Rumours
 
-	relayed     recall
-	authors     *lru.Cache[posting.AuthorTag, posting.Key]
-	followed    *lru.Cache[ring.Position, rememberedRoutes]
+	relayed  recall
+	authors  *lru.Cache[posting.AuthorTag, posting.Key]
+	followed *lru.Cache[ring.Position, rememberedRoutes]
+	// written has when this peer last wrote for each author.
+	written     *lru.Cache[posting.Key, time.Time]
 	authorPages *lru.Cache[string, authorPage]
 	unlisted    *lru.Cache[posting.Key, struct{}]
 	// authorReads has a place for each author's shard that is being read as one of many.
@@ -78,6 +80,7 @@ func New(cfg Config) *Reader {
 	r.authors, _ = lru.New[posting.AuthorTag, posting.Key](knownAuthors) // fails only for a size below 1
 	r.followed, _ = lru.New[ring.Position, rememberedRoutes](followedKept)
 	r.authorPages, _ = lru.New[string, authorPage](authorPagesKept)
+	r.written, _ = lru.New[posting.Key, time.Time](authorPagesKept)
 	r.unlisted, _ = lru.New[posting.Key, struct{}](maxUnlisted)
 	r.relayed.served, _ = lru.New[hotQuery, servedBy](maxRecalled)
 	r.relayed.holders, _ = lru.New[shard.Shard, heldBy](maxRecalled)

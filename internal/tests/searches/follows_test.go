@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -71,8 +73,41 @@ func TestFollowsReachEveryDevice(t *testing.T) {
 	})
 }
 
+func TestATimelineIsPartialWhileItsListCannotBeRead(t *testing.T) {
+	InWorld(t, 12, 10000, func(t *testing.T, w *World) {
+		phone, ana := w.AddWriter(-1), speak(w, w.Peers[2])
+		Must(phone.SetFollowed(w.Ctx, "", ana, true))
+		me := Must(posting.ParseKey(Must(phone.Identities(w.Ctx))[0].Key))
+		time.Sleep(Due)
+		for _, p := range w.HoldersOf(shard.Author(me, shard.Posts)) {
+			Offline(p, true)
+		}
+		for _, query := range []string{"from:following", "tide -from:following"} {
+			began := time.Now()
+			got := Must(phone.Search(w.Ctx, api.Request{Query: query, Profiles: true}))
+			if len(got.Results) > 0 || !got.Partial || time.Since(began) > 2*time.Second {
+				t.Errorf("%q: %d results, partial %v, after %v", query, len(got.Results), got.Partial, time.Since(began))
+			}
+		}
+	})
+}
+
+func TestAPurgeTakesTheFollowsToo(t *testing.T) {
+	InWorld(t, 8, 10000, func(_ *testing.T, w *World) {
+		ana, bob := speak(w, w.Peers[2]), speak(w, w.Peers[3])
+		for _, member := range []api.Peer{w.Peers[0], App(w.Peers[1])} {
+			Must(member.SetFollowed(w.Ctx, "", ana, true))
+			time.Sleep(Due)
+			w.Purge(member, api.Purge{All: true})
+			time.Sleep(2 * Due)
+			Must(member.SetFollowed(w.Ctx, "", bob, true))
+			expectFollows(w, member, "", bob)
+		}
+	})
+}
+
 func TestAnAppFollowsWithItsOwnKey(t *testing.T) {
-	InWorld(t, 8, 10000, func(t *testing.T, w *World) {
+	InWorld(t, 8, 10000, func(_ *testing.T, w *World) {
 		app, ana, bob := App(w.Peers[0]), speak(w, w.Peers[2]), speak(w, w.Peers[3])
 		Must(app.SetFollowed(w.Ctx, "", ana, true))
 		Must(app.SetFollowed(w.Ctx, "", bob, true))
@@ -196,6 +231,30 @@ func TestLaterPagesOfATimelineAskOnlyTheAuthorsWhoHaveRunOut(t *testing.T) {
 		}
 		if !slices.Equal(got, posts) {
 			t.Errorf("the pages have %d posts, want %d:\n%q\n%q", len(got), len(posts), got, posts)
+		}
+	})
+}
+
+func TestALaterPageHeedsWhatItsOwnPeerHasDoneSince(t *testing.T) {
+	InWorld(t, 8, 10000, func(t *testing.T, w *World) {
+		home, keys, ids := w.Peers[0], []string(nil), []string(nil)
+		for _, as := range Numbered("a", 6) {
+			keys = append(keys, Must(home.CreateIdentity(w.Ctx, as, "")).Key)
+			ids = append(ids, w.Save(home, api.Draft{Text: "old", As: as}).ID)
+			Must(home.SetFollowed(w.Ctx, "", keys[len(keys)-1], true))
+		}
+		time.Sleep(Due)
+		next := Must(home.Search(w.Ctx, api.Request{Query: "from:following", Limit: 1})).Next
+		Must(home.Delete(w.Ctx, ids[4], keys[4]))
+		Must(0, home.SetMuted(w.Ctx, keys[3], true))
+		Must(home.SetFollowed(w.Ctx, "", keys[2], false))
+		Must(home.Edit(w.Ctx, ids[1], api.Edit{Text: "new", As: keys[1]}))
+		var got []string
+		for _, post := range Must(home.Search(w.Ctx, api.Request{Query: "from:following", Cursor: *next})).Results {
+			got = append(got, post.Text)
+		}
+		if !slices.Equal(got, []string{"new", "old"}) {
+			t.Errorf("the second page has %q", got)
 		}
 	})
 }
