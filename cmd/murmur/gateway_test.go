@@ -102,6 +102,15 @@ func TestAGatewayKnowsNothingOfItsHost(t *testing.T) {
 	if answer, _ := gateway.Search(ctx, api.Request{Query: "from:me", As: "default"}); len(answer.Results) > 0 {
 		t.Errorf("the host's identity shows: %+v", answer)
 	}
+	host.run(0, "saved", "follow", key)
+	if follows, err := gateway.Follows(ctx, ""); err != nil || len(follows.Keys) > 0 {
+		t.Errorf("the host's follows: %v, %v", follows, err)
+	}
+	for _, name := range []string{"bore", "nobody"} {
+		if _, err := gateway.Follows(ctx, name); !errors.Is(err, api.ErrNotFound) {
+			t.Errorf("the follows of %s: %v", name, err)
+		}
+	}
 	if _, err := gateway.Receipt(ctx, id); !errors.Is(err, api.ErrNotFound) {
 		t.Errorf("the host's receipt: %v", err)
 	}

@@ -50,7 +50,17 @@ A gateway now charges for the authors' shards, profiles and lists that were real
 
 In virtual time, on 24 peers with about 10 ms of delay each, from a phone with the default upload. There were 101 namesakes, and 300 authors who each follow 10, or 150 for one in thirty. Seeds 1 and 2.
 
-TABLE
+| | ms | Sent, kB |
+|---|--:|--:|
+| The 30th / the 300th follow, from a peer without a limit on upload | 236 / 669 | |
+| People, following nobody: the first search / the next three | 84 / 72 | 13 / 4 |
+| People, 300 follows: the first search | 1,121, 1,063 | 683 |
+| The next three, 2 s apart | 200 to 474 | 8 to 15 |
+| Timeline of 300 with names: the first page | 907, 963 | 660 |
+| The next seven, 2 s apart and then at once | 266 to 1,471 | 58 to 320 |
+
+The real person came first each time, and every page had all its names. An earlier run of the first search for people ended `partial` at 1,150 ms, so 300 follows are about all that a phone reads in one search.
+Later pages mostly wait to repay the first one's upload, as any walk's do. When the pages of the viewer's own list waited so too, three of seven pages of the timeline came empty. Those are now exempt.
 
 On a running network of six storing processes and a client with a gateway, on loopback, all on two cores of a busy machine, with 900 real posts. Each of 300 authors follows three. One run.
 

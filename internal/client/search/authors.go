@@ -22,7 +22,7 @@ const (
 // shard unless the word is common. Once that would cost more than the authors' own shards, those give the rest.
 func (r *Reader) among(query *text.Query, authors []posting.Key, muted func(posting.Key) bool) finder {
 	// Lists of follows are read by the hundred, and so thriftily.
-	if len(authors) == 1 && !slices.Contains(query.Traits(), posting.FollowsLabel) {
+	if len(authors) == 1 && !readsFollows(query) {
 		return r.oneQuery(shard.MatchQuery(query.By(authors[0])), query, muted)
 	}
 	parts, wanted := make([]finder, len(authors)), map[posting.Key]bool{}

@@ -30,6 +30,11 @@ func (me Me) follows(maxAge time.Duration) (*follows.Copy, error) {
 	return me.Lists.Of(key, maxAge), err
 }
 
+// readsFollows reports whether a query is for a list of follows. Other searches wait for those, so they are not paced.
+func readsFollows(query *text.Query) bool {
+	return slices.Contains(query.Traits(), posting.FollowsLabel)
+}
+
 func hasFollowing(a text.Alternative) bool {
 	return slices.ContainsFunc(a.Lists(), func(list text.Authors) bool { return list.Following })
 }

@@ -83,7 +83,7 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 	}
 	results, next := at.page(found, limit)
 	// Pages that borrow one after the other would leave too little upload for the next to end in time.
-	if request.Cursor != "" && next != nil && debt > 0 {
+	if request.Cursor != "" && next != nil && debt > 0 && !readsFollows(search[0].Query) {
 		async.Sleep(within, r.Endpoint.SearchDebt())
 	}
 	answer.Results = make([]api.Post, len(results))
