@@ -38,3 +38,9 @@ A limit for each asker alone would not bound a gate's work. The gate now also [c
 - Only stores of an earlier release look. If all seven holders of an author's shard leave first, or eight newcomers push them out, its posts stay as they were.
 
 **Tests.** `TestOldPostsGainTheirLateTermsWithoutTheirAuthorUnlessDeleted`, `TestAGateLendsOnlyUnusedSlotsAndOnlyToPostsThatStand`, `TestAGateLendsNothingToAStranger`, `TestAStrangerCannotUseUpAGatesLoans`, `TestADeleteWinsOverTheNewerSpellingsAtAnyMoment` and `TestTheNewerSpellingsLeaveAMemberTheWholeRate`.
+
+## Newcomers ended the migration early
+
+A newcomer that copied an old post took over the work on its late terms, but not its author's card. So it told others that its range was done. Where newcomers were three of every range's five replicas, the median said so all round the ring,
+and a whole answer denied a post of the first release whose card was still in an old holder's outbox. A change elsewhere drew that ring for the test with 17 newcomers, in which it is one seed of 16. With 40 it is one of four.
+Now whoever copies an old post during the migration owes its card too. All 20 seeds pass.

@@ -69,3 +69,9 @@ func fetchAfterUpgrade(t *testing.T, newcomers int) {
 		})
 	})
 }
+
+// They are most of every range's replicas, so the first holders' word is never the median.
+func TestAThrongOfNewcomersDoesNotEndTheMigrationWhileCardsAreOwed(t *testing.T) {
+	Long(t)
+	fetchAfterUpgrade(t, 40)
+}
