@@ -29,6 +29,10 @@ type heardLink struct {
 // noteLink takes a member's status. It needs o.mu.
 func (o *Overlay) noteLink(from peerid.ID, s Status) {
 	u := &o.uplink
+	if o.ep.TypicalRTT() < tooSlow { // what others said before this peer slowed does not show that they have not
+		u.heard = u.heard[:0]
+		return
+	}
 	u.heard = slices.DeleteFunc(u.heard, func(l heardLink) bool { return l.of == from })
 	if u.heard = append(u.heard, heardLink{from, s.Slow}); len(u.heard) > linksHeard {
 		u.heard = slices.Delete(u.heard, 0, 1)
