@@ -38,6 +38,8 @@ const (
 	opening step = "open"
 	// followingUp deletes the later edits of a deleted post.
 	followingUp step = "follow up"
+	// completing takes an edit whose retraction is a duty to its own terms, if those still lack it.
+	completing step = "complete"
 	// restoring puts a half-published post on its author's shard, where it earns its tombstone.
 	restoring    step = "restore"
 	awaitingPost step = "await post"
@@ -149,7 +151,7 @@ func (c *course) next(done step, r report, now time.Time) step {
 func (c *course) plan(r report) {
 	switch {
 	case c.subject.IsRetraction():
-		c.ahead = []step{toTerms, finishing}
+		c.ahead = []step{toTerms, completing, finishing}
 	case c.isDuty() && c.subject.Kind == posting.Tombstone:
 		c.ahead = []step{toTerms, toAuthor, finishing}
 	case c.isDuty():

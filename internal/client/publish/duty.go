@@ -29,7 +29,7 @@ var errExcused = errors.New("the author's device has done this duty")
 // Owe records, as part of an update, the duty to take winner to the shards of loser.
 func (p *Publisher) Owe(w store.Writer, winner, loser *posting.Record, rank int) error {
 	t := task{Record: winner.Finished().Raw, Former: [][]byte{loser.Raw}, Pause: time.Duration(rank+1) * dutyPause}
-	if winner.IsEdit() { // which takes a slot, so only its author can publish it
+	if winner.IsEdit() { // whose retraction needs no slot
 		t.Record, t.Homes = winner.Retraction().Raw, shard.Dropped(winner, loser)
 	}
 	return t.put(w, dutyKey(loser.ID, loser.Sum))

@@ -42,6 +42,8 @@ func (j *job) take(s step, last report) (r report) {
 		r = j.send(s)
 	case followingUp:
 		r.err = j.deleteLaterEdits()
+	case completing:
+		r.err = j.completeEdit()
 	case restoring:
 		j.restorePost()
 	case awaitingPost:

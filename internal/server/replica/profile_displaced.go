@@ -59,7 +59,7 @@ func (r *Replica) meet(w store.Writer, e *shard.Entry, stored *posting.Record, m
 // is none. isNew is false if the store had the winner already.
 func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, loser *posting.Record, isNew bool) (*duty, error) {
 	winner := e.Record
-	if !e.IsAtAuthor() || !leavesTerms(winner, loser) {
+	if !e.IsAtAuthor() || winner.Kind == loser.Kind && winner.SameNames(loser) && !winner.IsEdit() {
 		return nil, nil
 	}
 	// Once is enough, however often a neighbour brings the old version back.
@@ -71,14 +71,6 @@ func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, loser *posting.R
 		rank = s.Named.Rank(r.self)
 	}
 	return &duty{loser.Sum, rank < ring.Quorum}, r.Courier.Owe(w, winner, loser, rank)
-}
-
-// leavesTerms reports whether a version has shards that the one which displaces it would not reach by itself.
-func leavesTerms(winner, loser *posting.Record) bool {
-	if winner.IsEdit() {
-		return len(shard.Dropped(winner, loser)) > 0
-	}
-	return winner.Kind != loser.Kind || !winner.SameNames(loser)
 }
 
 // beginDuties follows the sync of the update that noted them.

@@ -216,7 +216,7 @@ func TestALiveSearchFollowsEdits(t *testing.T) {
 
 func TestTheOldWordsGoThoughTheEditingDeviceIsLost(t *testing.T) {
 	var ignoring Ignoring
-	InEmptyWorld(t, ignoring.Tune, func(t *testing.T, w *World) {
+	InEmptyWorld(t, ignoring.Tune, func(_ *testing.T, w *World) {
 		w.Grow(12)
 		phone := w.Phone()
 		laptop := w.LaptopOf(phone)
@@ -230,12 +230,34 @@ func TestTheOldWordsGoThoughTheEditingDeviceIsLost(t *testing.T) {
 		time.Sleep(time.Minute)
 		expectTexts(w, map[string]string{"nine": "", "ten": "", "noon": "ferry noon", "ferry": "ferry noon"})
 		time.Sleep(time.Minute)
-		for _, p := range w.Peers {
-			if left := p.Disk.Snapshot().Open().Count(store.Outbox); p.Up && left > 0 {
-				t.Errorf("a holder still has %d duties", left)
-			}
-		}
+		expectNoDuties(w)
 	})
+}
+
+func TestHoldersFinishAnEditWhoseDeviceIsLostHalfWay(t *testing.T) {
+	var ignoring Ignoring
+	InEmptyWorld(t, ignoring.Tune, func(_ *testing.T, w *World) {
+		w.Grow(9)
+		phone := w.Phone()
+		posts := []api.Receipt{w.Save(phone, api.Draft{Text: "ferry nine"}), w.Save(phone, api.Draft{Text: "bus"})}
+		ignoring.Only("ten", "ferry", "late")
+		correct(w, phone, posts[0], "ferry ten", api.Pending)
+		correct(w, phone, posts[1], "bus late", api.Pending)
+		w.Kill(phone)
+		ignoring.Only()
+		time.Sleep(5 * time.Minute)
+		expectTexts(w, map[string]string{"nine": "", "ten": "ferry ten", "ferry": "ferry ten", "late": "bus late"})
+		expectNoDuties(w)
+	})
+}
+
+func expectNoDuties(w *World) {
+	w.T.Helper()
+	for _, p := range w.Peers {
+		if left := p.Disk.Snapshot().Open().Count(store.Outbox); p.Up && left > 0 {
+			w.T.Errorf("a holder still has %d duties", left)
+		}
+	}
 }
 
 // Two holders go on giving the pages that they had before the edits, as liars or late replicas would.

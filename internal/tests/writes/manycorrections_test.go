@@ -63,6 +63,7 @@ func TestRandomEditsAndDeletesOfPostsEndAlikeUnderEveryWord(t *testing.T) {
 		for _, word := range words {
 			expectUnder(w, word, want)
 		}
+		expectNoDuties(w)
 	})
 }
 
