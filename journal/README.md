@@ -16,6 +16,9 @@ Each entry tells how one decision was made: the problem, the options with their 
 - [sieves](decisions/sieves.md): filtering a large shard.
 - [terms](decisions/terms.md): what a word is in every script.
 - [spellings-without-new-terms](decisions/spellings-without-new-terms.md): other spellings, links and mentions, with nothing to migrate.
+- [loose-search](decisions/loose-search.md): a word's other forms, with no change to the index.
+- [typos](decisions/typos.md): corrections and completions from the other words' posts.
+- [follows](decisions/follows.md): timelines, and telling a person from their copies.
 - [people](decisions/people.md): finding people by any of their names.
 - [unmarked-people](decisions/unmarked-people.md): pages of people that mark nothing.
 - [slow-links-search](decisions/slow-links-search.md): searches among phones.
@@ -109,6 +112,8 @@ Measurements of earlier code: [process](measurements/process.md), [cheaper-calls
 - [gateways](decisions/gateways.md): serving browsers that cannot be peers.
 - [local-api-run-key](decisions/local-api-run-key.md): a local API that gives nothing to whoever takes its port.
 - [what-a-gateway-keeps](decisions/what-a-gateway-keeps.md): less trust in a gateway, and less state in it.
+- [the-page-for-members](decisions/the-page-for-members.md): saved identities, threads, and an outage in one line.
+- [recovery-key](decisions/recovery-key.md): moving an identity after a theft. *Not built.*
 - [imports](decisions/imports.md): what an import may publish. *Partly replaced* by [bug-import-unknown-fields](bugs/imports/import-unknown-fields.md): the rule for unknown fields.
 
 Also: [exports](decisions/exports.md).
