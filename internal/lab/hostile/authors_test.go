@@ -7,12 +7,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 )
 
@@ -92,19 +94,28 @@ func TestAuthorsShardsFinishWhatACommonWordBegins(t *testing.T) {
 func TestAFeedIsCheaperAgainAndStaysWholeWhenItsReplicasChange(t *testing.T) {
 	simulate(t, 40, func(w *world) {
 		w.rules.Far = true // or the reader might look nothing up
+		var lookups atomic.Int64
+		w.corrupt(w.members, []trick{on(overlay.LookupMethod, func(c lookupCall) (overlay.LookupReply, error) {
+			if c.from.ID == w.reader.peer().ID {
+				lookups.Add(1)
+			}
+			return c.honest()
+		})})
 		c := w.crowd(20)
 		saved := c.say(word, 0, 40)
 		c.settle()
 		read := func() (sent uint64) {
 			w.Helper()
+			lookups.Store(0)
 			before := must(w.reader.Status(w.ctx)).BytesSent.Search
 			if found, partial := w.search(w.reader, c.from(20)); partial || !slices.Equal(found, saved[:api.DefaultLimit]) {
 				w.Errorf("%d results, partial %t", len(found), partial)
 			}
 			return must(w.reader.Status(w.ctx)).BytesSent.Search - before
 		}
-		if first, again := read(), read(); again > first*8/10 {
-			w.Errorf("the reader sent %d bytes, and then %d", first, again)
+		first, lookedUp := read(), lookups.Load()
+		if again := read(); again >= first || lookedUp < 20 || lookups.Load() > 0 {
+			w.Errorf("the reader sent %d bytes and %d lookups, and then %d and %d", first, lookedUp, again, lookups.Load())
 		}
 
 		// In three rounds, some sets lose three of the five that the reader remembers.
