@@ -57,9 +57,10 @@ func (g *gather) relaysDue(gathered) bool {
 }
 
 // askRelays keeps two requests out that are not late, since one relay in five is silent or cold.
-// Where upload is short, a reader that has the time to ask another keeps one.
+// Where upload is short, a reader that has the time to ask again begins with one.
 func (g *gather) askRelays(gathered) {
-	wanted := 1 + btoi(!g.Link.Strained || g.Link.Typical >= hurriedLink)
+	oneFailed := g.hopefulRelays() < len(g.relaysAsked())
+	wanted := 1 + btoi(!g.Link.Strained || g.Link.Typical >= hurriedLink || oneFailed)
 	if len(g.given) > 0 {
 		// The first has just served us. Without a lookup, others must bear out the time, which takes no records.
 		wanted = 1 + btoi(g.Asked() > 1+witnesses)
