@@ -4,7 +4,7 @@
 These are the answers of [the benchmark](../../docs/verify/tail.md) in its first form, with the fifth release's peer. It [understates all three](../decisions/lab-tail.md#against-the-run-of-400000), so they are causes, and may not be all.
 Tables pool three seeds, with two of `words` in its small form. Counts of single searches are from the calls in `searches.jsonl`, of one more run with seed 1.
 
-Cures have followed for [suggestions](../decisions/finding-more.md#suggestions), [people](../decisions/unmarked-people.md) and [rare words](../decisions/rare-words.md). The last entry also has the trial of probes for relays, which gained nothing.
+Cures have followed for [suggestions](../decisions/finding-more.md#suggestions), [people](../decisions/unmarked-people.md) and [rare words](../decisions/rare-words.md). [A later entry](../decisions/hot-pages-without-votes.md) has the hot tag. That on rare words also has the trial of probes for relays, which gained nothing.
 
 ## All searches
 
