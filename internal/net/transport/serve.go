@@ -123,6 +123,8 @@ func (e *Endpoint) serveFrame(s *session, p packet, f *frame, from netip.AddrPor
 		x.work = e.workFor(x)
 		if x.handler.sorts && x.work.Share == upload.Pages { // it may turn out to be a relay's, for which a crowd waits
 			x.work.Share = e.outflow.ShareOr(now, upload.Pages, upload.Relaying)
+		} else if x.handler.sorts && x.work.Share == upload.Vital { // or a copy that a lease waits for
+			x.work.Share = e.outflow.ShareOr(now, upload.Vital, upload.Copying)
 		}
 		if refusal, admitted := e.admit(x, f, now); !admitted {
 			return refusal

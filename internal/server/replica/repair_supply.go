@@ -13,14 +13,19 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-var repairShares = [...]upload.Share{wire.Spare: upload.Spare, wire.Needed: upload.Needed, wire.Vital: upload.Vital}
+var repairShares = [...]upload.Share{wire.Spare: upload.Spare, wire.Needed: upload.Needed}
 
 // repairWork believes a claim of urgency only from a neighbour.
+//
+// At a swamped peer Vital's own share is a trickle, and a lease waits for it. So Copying pays too.
 func (r *Replica) repairWork(from peerid.Peer, urgency wire.Urgency) upload.Work {
 	if urgency != wire.Spare && !r.nearby(from) {
 		urgency = wire.Spare
 	}
-	return upload.Work{Share: repairShares[min(urgency, wire.Vital)]}
+	if urgency >= wire.Vital {
+		return upload.Work{Share: r.Endpoint.ShareOr(upload.Vital, upload.Copying)}
+	}
+	return upload.Work{Share: repairShares[urgency]}
 }
 
 // serveRepair handles the requests for copies.
