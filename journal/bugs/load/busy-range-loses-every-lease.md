@@ -24,7 +24,7 @@ It does not cure the three naps. The table has the posts that were pending at 60
 
 | Change | Three naps, seeds 1 and 3 | Two replicas restart, seeds 1, 2 and 3 |
 |---|---|---|
-| None | 2,666 and 2,656 | 147, 59, 27 |
+| None | 2,666 and 2,656. Seed 2 was stopped at 55 s, with 2,589. | 147, 59, 27 |
 | Copying pays for vital repair: chosen | 857 and 953, but 2,611 on seed 2 | 1, 183, 28 |
 | That, and a refused pull is repeated for 1.5 s | 2,332 on seed 1 | 4 on seed 1 |
 | Only the repeated pull | 2,624 on seed 1 | |
