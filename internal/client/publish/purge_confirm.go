@@ -124,7 +124,8 @@ func (j *job) lookForAnswer() (final bool) {
 		return j.caution.Load().Lost || j.lookForEdit()
 	}
 	found, sure := j.Find(j.ctx, shard.Author(j.record.Author, shard.Posts), j.record.ID)
-	switch isPost := j.record.Kind == posting.Post; {
+	// An earlier version of its post does not show that an edit was made.
+	switch isMade := found != nil && j.record.Kind == posting.Post && !j.record.Supersedes(found); {
 	case j.purgeIn(found) != nil:
 		j.Hear(found.Purge())
 		return j.caution.Load().Met == found.Purge().ID ||
@@ -132,7 +133,7 @@ func (j *job) lookForAnswer() (final bool) {
 	case found != nil && found.Kind == posting.Tombstone:
 		j.meet([]*posting.Record{found})
 		return j.changeCaution(func(caution) caution { return caution{} }) == nil
-	case found != nil && isPost && (j.caution.Load().Copied || j.caution.Load().Lost):
+	case isMade && (j.caution.Load().Copied || j.caution.Load().Lost):
 		return j.changeCaution(caution.madeElsewhere) == nil
 	}
 	j.unmade.CompareAndSwap(false, sure)

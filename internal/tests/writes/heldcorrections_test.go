@@ -1,0 +1,35 @@
+package writes_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+)
+
+// The network has the post either way. Only the edit itself shows that it was not cancelled.
+func TestABackupHoldsAnEditOfAPostUnlessItWasMade(t *testing.T) {
+	bothWays(t, "cancelled", func(_ *testing.T, w *World, cancelled bool) {
+		phone := w.Phone()
+		post := w.Save(phone, api.Draft{Text: "ferry nine"})
+		Offline(phone, true)
+		correct(w, phone, post, "ferry regret", api.Pending)
+		restore := w.BackUp(phone)
+		if cancelled {
+			Must(phone.Cancel(w.Ctx, Must(phone.Pending(w.Ctx))[0].ID))
+		}
+		Offline(phone, false)
+		w.Drain(phone)
+		restore()
+		time.Sleep(time.Minute)
+		if !cancelled {
+			w.ExpectListed(phone)
+			expectTexts(w, map[string]string{"ferry": "ferry regret", "nine": ""})
+			return
+		}
+		expectTexts(w, map[string]string{"ferry": "ferry nine", "regret": ""})
+		Must(phone.Cancel(w.Ctx, w.ExpectHeld(phone, api.ByCopy)[0].ID))
+		w.ExpectListed(phone)
+	})
+}
