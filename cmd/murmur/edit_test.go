@@ -40,6 +40,12 @@ func TestAnEditedPostIsExportedAndImportedAsOnePost(t *testing.T) {
 		t.Errorf("the other network has %s", moved)
 	}
 
+	there.run(0, "1 already there in another version", "import", files[2])
+	first, _ := memberOfNewNetwork(t)
+	first.typing(here.run(0, "", "identity", "export")).run(0, "", "identity", "import", "default")
+	first.run(0, "imported 1", "import", files[0])
+	first.run(0, "1 already there in another version", "import", files[1])
+
 	here.run(0, "deleted", "delete", "--", id)
 	for _, file := range files {
 		here.run(0, "imported 0", "import", "--despite-deletes", file)

@@ -110,7 +110,7 @@ func (s importState) remark(notes io.Writer, heldBack []string) {
 		fmt.Fprintln(notes, "To publish deleted posts again, with new ids, add --restore.")
 	}
 	s.listLeftOut(notes, alreadyThere, "The network has these very posts.")
-	s.listLeftOut(notes, otherVersion, "The network has a later edit, or the same one as another export gave it.")
+	s.listLeftOut(notes, otherVersion, "The network has another edit, or the same one as another export gave it.")
 	s.listLeftOut(notes, maybeThere, "You have another post of that second, which may be another version. "+
 		"If this file has the newest edits, add --newest to replace those. "+
 		"A post from Meta replaces only one that is marked as the same service's, and goes beside any other.")

@@ -134,8 +134,10 @@ func (s *survey) planNative(post archive.Record, there []api.Post) plan {
 	for _, other := range there {
 		native := &archive.Native{Labels: other.Labels, Payload: other.Payload}
 		isSame := archive.Record{Text: other.Text, Time: other.Time, Native: native}.Fingerprint() == post.Fingerprint()
-		if isSame || other.ID == post.Native.ID && !other.Edited.IsZero() {
+		if isSame {
 			return plan{leftOut: alreadyThere, rival: other.ID}
+		} else if isEdited := !other.Edited.IsZero() || !post.Native.Edited.IsZero(); isEdited && other.ID == post.Native.ID {
+			return plan{leftOut: otherVersion, rival: other.ID}
 		}
 	}
 	return plan{draft: api.Draft{

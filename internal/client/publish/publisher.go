@@ -173,7 +173,9 @@ func (p *Publisher) Post(ctx context.Context, post *posting.Record, origin Origi
 func (p *Publisher) post(ctx context.Context, post *posting.Record, origin Origin, alongside func(store.Writer) error) (api.Receipt, error) {
 	receipt, err := p.Receipt(post.ID)
 	replaced := receipt.ID != post.ID.String()
-	ended := receipt.State == api.Saved && !origin.Lost || receipt.State == api.Deleted
+	saved := p.SavedPost(post.ID)
+	revises := post.IsEdit() && saved != nil && post.Supersedes(saved) // the receipt is that of an earlier version
+	ended := receipt.State == api.Saved && !origin.Lost && !revises || receipt.State == api.Deleted
 	if err == nil && (replaced || ended || p.Undelivered(post.ID) != nil) {
 		p.lookAgain(p.Current(post.ID))
 		if alongside != nil {
@@ -200,7 +202,10 @@ func (p *Publisher) post(ctx context.Context, post *posting.Record, origin Origi
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	return p.Receipt(post.ID)
+	if receipt, err = p.Receipt(post.ID); revises && state == api.Pending {
+		receipt.State = state
+	}
+	return receipt, err
 }
 
 func (p *Publisher) stamp(now time.Time) time.Time {

@@ -33,3 +33,34 @@ func TestABackupHoldsAnEditOfAPostUnlessItWasMade(t *testing.T) {
 		w.ExpectListed(phone)
 	})
 }
+
+func TestAnEditThatIsPublishedAsADraftIsSavedOnlyOnceItIsMade(t *testing.T) {
+	InWorld(t, 7, 100, func(_ *testing.T, w *World) {
+		phone := w.Phone()
+		post := w.Save(phone, api.Draft{Text: "ferry nine"})
+		time.Sleep(time.Minute)
+		edit := func(text string) api.Draft {
+			return api.Draft{Text: text, Time: post.Time, EditOf: &api.Edited{ID: post.ID, Time: time.Now()}}
+		}
+		first := edit("ferry ten")
+		time.Sleep(time.Second)
+		for _, draft := range []api.Draft{first, edit("ferry noon")} {
+			w.Save(phone, draft)
+			time.Sleep(Due)
+			expectTexts(w, map[string]string{"ferry": draft.Text, "nine": ""})
+		}
+		w.Save(phone, first)
+		expectTexts(w, map[string]string{"ferry": "ferry noon", "ten": ""})
+	})
+}
+
+func TestAnEditThatIsPublishedAsADraftIsPendingWhileAWordLacksIt(t *testing.T) {
+	var ignoring Ignoring
+	InEmptyWorld(t, ignoring.Tune, func(_ *testing.T, w *World) {
+		w.Grow(7)
+		phone := w.Phone()
+		post := w.Save(phone, api.Draft{Text: "ferry nine"})
+		ignoring.Only("ten")
+		w.Pend(phone, api.Draft{Text: "ferry ten", Time: post.Time, EditOf: &api.Edited{ID: post.ID, Time: time.Now()}})
+	})
+}
