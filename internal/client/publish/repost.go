@@ -21,8 +21,9 @@ var (
 	// ErrPurged refuses a post that has met a purge of its date. The same draft then makes one that passes it.
 	ErrPurged = api.Errorf(api.ErrUnavailable, "the post has met a purge of its date; try again")
 
-	errReposted = errors.New("another post has taken this one's place")
-	errNeedsKey = api.Errorf(api.ErrConflict, "only its app can sign this post anew; delete it, and send it again")
+	errReposted  = errors.New("another post has taken this one's place")
+	errEditAhead = api.Errorf(api.ErrConflict, "a fast clock has dated this edit ahead; cancel it, and edit again")
+	errNeedsKey  = api.Errorf(api.ErrConflict, "only its app can sign this post anew; delete it, and send it again")
 )
 
 func successorPrefix(author posting.AuthorTag) []byte {
@@ -45,9 +46,10 @@ func (p *Publisher) Current(id posting.ID) posting.ID {
 	return cmp.Or(current, id) // a closed store gives zero
 }
 
-// isAhead reports whether a record is a post whose date has yet to come.
+// isAhead reports whether a record is a post or an edit whose date has yet to come.
 func (p *Publisher) isAhead(r *posting.Record) bool {
-	return r.Kind == posting.Post && p.Clock.Confirmed() && r.ID.Time().After(p.Verifier.Now().Add(FutureSlack))
+	latest := p.Verifier.Now().Add(FutureSlack)
+	return r.Kind == posting.Post && p.Clock.Confirmed() && (r.ID.Time().After(latest) || r.Revision.Time().After(latest))
 }
 
 // needsRepost reports whether the job's post is held, and cannot go out as it is.
@@ -59,7 +61,9 @@ func (j *job) needsRepost() bool {
 func (j *job) repost() error {
 	post, date := j.record, j.record.ID.Time()
 	signer, signs := j.secretOf(post.Author)
-	if !signs {
+	if post.IsEdit() {
+		return errEditAhead
+	} else if !signs {
 		return errNeedsKey
 	}
 	if j.isAhead(post) && j.latest.Sent { // the network's time has gone back, and the post will show at its date

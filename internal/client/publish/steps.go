@@ -96,7 +96,7 @@ func (j *job) deletesUnsendablePost() bool {
 	if !j.Unfinished || j.Sent || j.Admitted || j.Admission != nil || j.PostCaution.Copied || j.record != j.subject {
 		return false
 	}
-	if post, err := posting.Parse(j.Former[0]); err == nil && j.isAhead(post) {
+	if post, err := posting.Parse(j.Former[0]); err == nil && post.IsOriginal() && j.isAhead(post) {
 		j.unsent = post
 	}
 	return j.unsent != nil
