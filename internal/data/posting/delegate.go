@@ -68,7 +68,7 @@ func Assemble(network [16]byte, signed []byte, signatures ...[]byte) (*Record, e
 		return nil, fmt.Errorf("%w: it is for another network, or its signature is not of %d bytes", ErrMalformed, signatureSize)
 	}
 	raw := append(bytes.Clone(signature), rest...)
-	if !IsEdit(raw) {
+	if !IsEdit(append(raw, make([]byte, signatureSize)...)) { // an edit is not whole without its second signature
 		return Parse(raw)
 	} else if len(signatures) < 2 || len(signatures[1]) != signatureSize {
 		return nil, fmt.Errorf("%w: an edit has a second signature, of its retraction", ErrMalformed)

@@ -120,3 +120,12 @@ func TestKnownBugASlowClocksLaterEditOfAPostIsDropped(t *testing.T) {
 		})
 	})
 }
+
+func TestAnAppCanEditAPostToAShortText(t *testing.T) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+		app := App(w.Phone())
+		correct(w, app, Must(app.Publish(w.Ctx, api.Draft{Text: "no"})), "k", api.Saved)
+		time.Sleep(Due)
+		expectTexts(w, map[string]string{"k": "k", "no": ""})
+	})
+}
