@@ -70,7 +70,7 @@ func (b *batch) begin(d *delivery) {
 		return
 	}
 	b.open.Add(1)
-	pause := d.nextPause(b.job.follows())
+	pause := d.nextPause()
 	if pause == 0 {
 		b.enqueue(d)
 		return

@@ -83,13 +83,10 @@ type delivery struct {
 
 func (d *delivery) hasQuorum() bool { return bits.OnesCount8(d.acked) >= ring.Quorum }
 
-// nextPause is the wait before a try. follows says that it is a duty at which somebody else has had the first go.
-func (d *delivery) nextPause(follows bool) time.Duration {
+// nextPause is the wait before a try.
+func (d *delivery) nextPause() time.Duration {
 	if !d.queued.IsZero() || !d.tried {
 		return 0
-	}
-	if follows && d.setback != nil && d.setback.swamped {
-		return swampedDutyPause
 	}
 	d.pause = longer(d.pause)
 	return d.pause

@@ -35,28 +35,14 @@ func TestOnlyANewPostsFirstTryAtAHashtagGoesAhead(t *testing.T) {
 func TestTheWaitForAnAdmissionAddsNoPauseAtTheTerms(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var d delivery
-		d.nextPause(false)
+		d.nextPause()
 		time.Sleep(time.Hour)
-		if pause := d.nextPause(false); pause != 0 {
+		if pause := d.nextPause(); pause != 0 {
 			t.Errorf("the first try waits %s", pause)
 		}
 		d.tried = true
-		if pause := d.nextPause(false); pause != firstPause {
+		if pause := d.nextPause(); pause != firstPause {
 			t.Errorf("the second try waits %s", pause)
 		}
 	})
-}
-
-func TestOnlyAHoldersRepeatWaitsLongForSwampedReplicas(t *testing.T) {
-	for _, follows := range []bool{false, true} {
-		for _, swamped := range []bool{false, true} {
-			d, want := delivery{tried: true, setback: &setback{stalled: true, swamped: swamped}}, firstPause
-			if follows && swamped {
-				want = swampedDutyPause
-			}
-			if pause := d.nextPause(follows); pause != want {
-				t.Errorf("follows: %t, swamped: %t: it waits %s", follows, swamped, pause)
-			}
-		}
-	}
 }

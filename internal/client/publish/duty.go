@@ -16,13 +16,8 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-const (
-	// dutyPause, times a replica's rank and one, gives the author's own device the first go.
-	dutyPause = 2 * time.Second
-	// swampedDutyPause follows a try at swamped replicas. The device is probably held up there too, and seven holders
-	// that tried as often as it does would make its backlog eight times as heavy.
-	swampedDutyPause = time.Minute
-)
+// dutyPause, times a replica's rank and one, gives the author's own device the first go.
+const dutyPause = 2 * time.Second
 
 var errExcused = errors.New("the author's device has done this duty")
 
