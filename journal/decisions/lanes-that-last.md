@@ -52,7 +52,7 @@ Pairs were also run on 600 peers with full tables, where three words take 230, 1
 | Every 67 s, in turns | 256 / 419 | 0% | 272 / 455 | 1,045 | 73 |
 | Lasting, with the map | 199 / **612** | **2.1%** | 190 / **681** | 1,240 | **140** |
 
-So the median gains a round trip, **but the tail and the bytes are worse.** The old layout's seed 2 had p99s of 439 and 641. Our guess is that lanes now get seven holders' pages by letter, two of them in full, and so run short of upload. That was not tested.
+So the median gains a round trip, **but the tail and the bytes are worse.** The old layout's seed 2 had p99s of 439 and 641. Our guess is that lanes now get seven holders' pages by letter, two of them in full, and so run short of upload. [The cause](reading-beside-lanes.md) was reads that nobody needed.
 
 ## What failed
 
@@ -70,7 +70,7 @@ So the median gains a round trip, **but the tail and the bytes are worse.** The 
 - A page of 20 older posts from 64 lanes fetches 256 records, where turns fetched under 150. A hot tag's third page is thus a read of every lane, and a large crowd that paged on would swamp them.
 - **A thin uplink cannot pay for that.** An independent, model-run test measured 73 kB of requests for a page from 32 lanes, where turns took 10 kB. At 250 kbit/s no page came in time, and none counts before all lanes have answered.
   A patient search now looks again with more time, eight lanes at once, and gets through 64. Any other stays flagged (`TestKnownBugAThinLinkGetsNoPageFromManyLanes`). Pacing alone cannot help, since the bytes take 2.3 s.
-  We had weighed turns by their code, and not by this. The cure to try is to pick the lane by a slice of the date, still at the same positions: a reader that knows the widths could then begin with the few lanes just below its cursor.
+  [More cures](reading-beside-lanes.md#not-cured-a-thin-uplink) have been weighed since. We had weighed turns by their code, and not by this. The cure to try is to pick the lane by a slice of the date, still at the same positions: a reader that knows the widths could then begin with the few lanes just below its cursor.
   Counts of one lane would be noisier, and a silent term's first page would still need every lane, or a relay.
 - A first page from a sample shows only some of the last 5 s of posts.
 - Words with 25 to 40 posts a second now have a lane. Without a guess at the width that is a second round.

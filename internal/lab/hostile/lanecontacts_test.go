@@ -28,7 +28,8 @@ func TestSilentContactsHoldUpNoneOfManyLanes(t *testing.T) {
 			answer, want := must(reader.Search(w.ctx, api.Request{Query: query})), min(window.Milliseconds(), api.DefaultLimit)
 			isRight := slices.EqualFunc(answer.Results, saved[:want], func(p api.Post, id string) bool { return p.ID == id })
 			if answer.Partial || !isRight {
-				w.Errorf("%d results within %v after %.0f ms (partial: %t)", len(answer.Results), window, answer.TookMS, answer.Partial)
+				w.Errorf("%d results within %v after %.0f ms (partial: %t)",
+					len(answer.Results), window, answer.TookMS, answer.Partial)
 			}
 		}
 	})

@@ -1,6 +1,6 @@
 # Later pages through 64 lanes ran out of time in a healthy network
 
-**Found by** [a hand-over schedule](../page/fourth-page-slows-long-lists.md). It is fixed for members, and only eased for clients.
+**Found by** [a hand-over schedule](../page/fourth-page-slows-long-lists.md). This fix was enough for members. Clients needed [two more](../../decisions/reading-beside-lanes.md), which end what is left below.
 
 **How it showed.** A reader went through a term with 4, 16 and 64 rival lanes, in pages of 100 and with no pause. After four to six quick pages, the next ones took 1.75 s and were short and flagged. Their cursors still led to every post.
 
@@ -27,4 +27,4 @@ The deepest single searches need the credit, so it stays. Our trial of remembere
 **Left.** A client's page needs nearly all that the budget allows in its time, so some are still flagged: 16 and 17 on two other seeds beside liars. After 400 results from such pages, the rest of the walk is flagged too.
 In 5 of 31 runs beside liars, that walk also gave up to 27 results too many. In the two that we looked into, they were deleted posts on one flagged page whose term was `missing`. We did not trace which read let them through.
 
-**Tests.** `TestAMemberPagesThroughManyLanesWithNoFlag` fails without the fix. `TestKnownBugAClientsLongPagesThroughManyLanesRunOutOfTime` shows what is left.
+**Tests.** `TestAMemberPagesThroughManyLanesWithNoFlag` fails without the fix. `TestAClientPagesThroughManyLanesWithNoFlag` is for the later two.
