@@ -22,4 +22,4 @@ A page asks seven holders of each lane, then asks for the proofs of marks, and t
 A flagged page makes the next one ask for its results again too, so the walk does not recover. Asking each lane for more at first (a wider margin; an eighth or a quarter more) did not help: six of nine runs failed.
 Not tried: to go on from each lane's own floor after a dispute, or lanes that divide an epoch by date.
 
-**Tests.** `TestKnownBugTwoLiarsInManyLanesLeaveLongPagesFlaggedAndLacking`, and the last transcripts in `standbys.txt` and `patience.txt`.
+**Tests.** `TestTwoLiarsInManyLanesLeaveLongPagesWhole`, which passes since [a later fix](../../decisions/reading-beside-lanes.md), and the last transcripts in `standbys.txt` and `patience.txt`.
