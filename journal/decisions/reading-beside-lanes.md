@@ -13,7 +13,7 @@ A log of every read of every search showed why: a pair read 11 shards, and aband
 | A crowded tag stayed first, because a common word is crowded too. | It gives way to a word that has lanes. |
 | The first lane to answer was asked for a full second page at once, of seven holders. | Second pages wait for the other lanes' first. |
 | One search in four looked into true lanes as a claim, because one of its first three pages lacked them. | Claims wait for the fourth page. |
-| Each lane was asked for the proofs of all disputed posts: up to 3 kB to each of 7 holders of 24 lanes. | A lane spans only the dates that some width sends to it, which is one in as many as its number. |
+| Each lane was asked for the proofs of all disputed posts: up to 3 kB to each of 7 holders of 24 lanes. | A lane is asked only about the dates that some width sends to it, which is one in as many as its number. |
 | Each page of a walk looked up every lane again. | Their routes are remembered for a minute, as authors' are. |
 | A page that began at the limit of its credit added no debt, so it was not paced. | A later page that began in debt waits for all of it, up to its deadline. |
 | One lookup of a wave [waited for silent contacts](../bugs/load/lookup-waits-for-silent-contacts.md). | It goes on once it has an answer. |

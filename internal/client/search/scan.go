@@ -156,7 +156,7 @@ type source struct {
 
 // mayHold returns those of some IDs that belong in the source.
 func (s *source) mayHold(ids []posting.ID) []posting.ID {
-	return without(ids, func(id posting.ID) bool { return id.Compare(s.high) > 0 || !s.shard.Holds(id) })
+	return without(ids, func(id posting.ID) bool { return id.Compare(s.high) > 0 || !s.shard.Draws(id) })
 }
 
 type reading struct {

@@ -106,7 +106,7 @@ func (m markers) add(by shard.Shard, marks []wire.Mark) {
 
 // of returns those that have marked a record and can hold it.
 func (m markers) of(r *posting.Record) []shard.Shard {
-	return without(m[wire.MarkOf(r.ID)], func(s shard.Shard) bool { return !s.Holds(r.ID) })
+	return without(m[wire.MarkOf(r.ID)], func(s shard.Shard) bool { return !s.Draws(r.ID) })
 }
 
 // markingRead is what a read that met marks leaves to the read for their proofs.

@@ -1,6 +1,10 @@
 package shard
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+
+	"github.com/murmur-search/murmur/internal/data/posting"
+)
 
 // A busy term's posts go to lanes. Its layout is one number for each epoch, its width, which only grows. A lane lies at
 // the hash of term, epoch and number whatever the width, so a reader that has a wrong width still reads true lanes.
@@ -50,10 +54,10 @@ func (s Shard) IsLane() bool {
 
 func (s Shard) takesLanes() bool { return s.IsHome() && s.Content() == Posts }
 
-// mayDraw reports whether any width sends an order to s. A lane takes the most while it is the last, so that is one
-// order in as many as its number.
-func (s Shard) mayDraw(order uint64) bool {
-	return s.Lane == 0 || s.LaneBits > 0 || laneFor(order, s.Lane) == s.Lane
+// Draws reports whether s holds an ID, and some width sends it there. A lane takes the most while it is the last, so
+// that is one ID in as many as its number.
+func (s Shard) Draws(id posting.ID) bool {
+	return s.Holds(id) && (s.Lane == 0 || s.LaneBits > 0 || laneFor(id.Order(), s.Lane) == s.Lane)
 }
 
 // laneFor picks a record's lane, from 1 up, by Lamping and Veach's jump hash. A greater width moves a record only to a

@@ -55,7 +55,7 @@ func TestLanesStayWhereTheyAre(t *testing.T) {
 	}
 }
 
-func TestALaneSpansJustTheOrdersThatSomeWidthSendsToIt(t *testing.T) {
+func TestALaneDrawsJustTheOrdersThatSomeWidthSendsToIt(t *testing.T) {
 	home := Word("storm").Shard
 	lanes := home.Children(Lanes(0, MaxWidth))
 	for order := range uint64(500) {
@@ -64,8 +64,8 @@ func TestALaneSpansJustTheOrdersThatSomeWidthSendsToIt(t *testing.T) {
 			sent[home.Child(Lanes(0, width+1), order)] = true
 		}
 		for _, lane := range lanes {
-			if lane.Spans(order) != sent[lane] {
-				t.Fatalf("lane %d spans order %d: %t", lane.Lane, order, !sent[lane])
+			if lane.Draws(posting.FirstAt(order)) != sent[lane] {
+				t.Fatalf("lane %d draws order %d: %t", lane.Lane, order, !sent[lane])
 			}
 		}
 	}

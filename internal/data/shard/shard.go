@@ -133,7 +133,7 @@ func (s Shard) bounds() (low, high posting.ID) {
 
 // Spans reports whether some IDs that begin with this word belong in the shard.
 func (s Shard) Spans(order uint64) bool {
-	return s.times().Contains(order) && s.turnsSinceOwn(order) == 0 && s.mayDraw(order)
+	return s.times().Contains(order) && s.turnsSinceOwn(order) == 0
 }
 
 // Holds reports whether an ID belongs in the shard.
