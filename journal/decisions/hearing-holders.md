@@ -18,7 +18,7 @@ A test with four, five and six quick liars failed in all six of its cases. Readi
 Four quick contacts likewise ended a read before a fifth could show the members that they had passed over (`FourQuickContactsHideNoPosts…`).
 Contacts now have until they are late, counted from the start of the lookup. A page needs a contact and then a holder, so it is seldom there before that.
 
-And a search that ran out of time just after it had begun a read showed what had come by then, under a flag. That was the liars' pages, with their deleted posts. Such a read now gives no due post (`…AClientsLongPages…`, which still has its flags).
+And a search that ran out of time just after it had begun a read showed what had come by then, under a flag. That was the liars' pages, with their deleted posts. Such a read now gives no due post (`TestAClientPagesThroughManyLanesWithNoFlag`).
 
 ## When a read ends
 

@@ -71,7 +71,14 @@ So the widths bring the gain, and cost a quarter more bytes. Upkeep was 46 kbit/
 | Counts alone | 168 / 1,150 | 1.68% | 74.4% | 99 |
 | Counts and widths | 168 / 1,251 | 2.21% | 75.0% | 105 |
 
-The cause is not traced. A guess is that the lab's lanes are only seconds old, and that hinted reads overload them. If widths also lose with older lanes, they and their survey should go.
+That part hardly tests the widths. In its small form the words get their lanes after the map has been fetched, so only 5 of 376 logged scans of those words had a width, and waits were alike with and without (183 / 584 and 189 / 643).
+
+**The widths do pay in `common`,** once [needless reads](reading-beside-lanes.md) are gone, so they stay. This is its small form, with seed 2 and one run each:
+
+| | Several words | One round | kB | The tag and a word | All | Flagged |
+|---|--:|--:|--:|--:|--:|--:|
+| Counts alone | 262 / 1,161 | 2% | 238 | 294 / 919 | 144 / 861 | 2.0% |
+| Counts and widths | **182 / 610** | 56% | 241 | 272 / 745 | 140 / 567 | 0.4% |
 
 **What failed.** At first a search for one word took any width up to two lanes of 60. Such words have relays, so their lanes were read for nothing. On 600 peers those searches went from 31 to 64 kB, and the lanes refused the searches that needed them:
 13.7% of all took over 400 ms, against 10.5% with no map. A word by itself now takes a width only up to 80 posts a second.
