@@ -22,7 +22,7 @@ All that time the holders had twenty posts of the last two seconds, which need n
 | **A reader takes new posts as the proof if a ballot has four votes, or cannot be counted yet** | Taken. A relay could always have sent the same posts with no ballot, so a liar gains nothing. |
 | **A relay waits for a newer page only while its feed is starting** | Taken. |
 
-With all three, that seed's tag took 129 / 294 ms and 21 of all 6,710 searches were flagged. That is one run, of 22 s and not 30, with the faults of the same seed. A second run of the old peer had a p99 of 1,075 ms.
+With all three, that seed's tag took 129 / 294 ms in a run of 22 s. In the whole run, with the same stalls and all of that day's other changes, it took 122 / 248 and none was flagged. All searches went from 154 / 527 ms to 147 / 329. A second run of the old peer gave the tag 1,075 ms.
 They were not run apart in the lab. In the tests, 74 of 83 searches took over half a second without the last, and 166 searches sent 498 requests to absent holders without the first two. Each test now allows at most 4 and 10.
 
 **Cost.** While three holders are away, a page may skip posts of the last 6.5 s, as a brisker term's always may. A term of under seven posts a second still has its four votes checked.
