@@ -25,7 +25,7 @@ Each entry tells how one decision was made: the problem, the options with their 
 - [live-searches-by-arrival](decisions/live-searches-by-arrival.md): streams that follow logs of changes, and not dates.
 - [resting-live-searches](decisions/resting-live-searches.md): live searches that cost nothing without news.
 
-Also: [tail-at-full-size](measurements/tail-at-full-size.md), [side-queries-starve-the-tree](decisions/side-queries-starve-the-tree.md), [unmarked-pages](decisions/unmarked-pages.md), [listing-across-shards](decisions/listing-across-shards.md), [many-authors](decisions/many-authors.md), [ties](decisions/ties.md), [labels](decisions/labels.md), [late-terms](decisions/late-terms.md), [fetch-by-id](decisions/fetch-by-id.md), [finding-more](decisions/finding-more.md), [shedding](decisions/shedding.md), [live-search](decisions/live-search.md).
+Also: [tail-at-full-size](measurements/tail-at-full-size.md), [people-ignored-their-letters](measurements/people-ignored-their-letters.md), [side-queries-starve-the-tree](decisions/side-queries-starve-the-tree.md), [unmarked-pages](decisions/unmarked-pages.md), [listing-across-shards](decisions/listing-across-shards.md), [many-authors](decisions/many-authors.md), [ties](decisions/ties.md), [labels](decisions/labels.md), [late-terms](decisions/late-terms.md), [fetch-by-id](decisions/fetch-by-id.md), [finding-more](decisions/finding-more.md), [shedding](decisions/shedding.md), [live-search](decisions/live-search.md).
 Measurements of earlier code: [tail](measurements/tail.md), [cheaper-searches](measurements/cheaper-searches.md).
 
 ## Hot terms and load
@@ -33,6 +33,7 @@ Measurements of earlier code: [tail](measurements/tail.md), [cheaper-searches](m
 - [hot-terms](decisions/hot-terms.md): hand-overs, lanes and relays, and three collapses on the way. *Partly replaced* by [notices](decisions/notices.md) and [signed-pages](decisions/signed-pages.md): how contacts learn of heat, and quorums of relays.
 - [notices](decisions/notices.md): telling a term's contacts that it is hot.
 - [signed-pages](decisions/signed-pages.md): pages that no relay need be believed for.
+- [hot-pages-without-votes](decisions/hot-pages-without-votes.md): a hot page while three holders are away, and in a flare's first seconds.
 - [shard-size](decisions/shard-size.md): how large a shard and how busy a lane should be.
 - [lanes-that-last](decisions/lanes-that-last.md): a width for each epoch, at places that anyone can compute.
 - [folding-lanes](replaced/folding-lanes.md): what becomes of lanes that fall silent. *Replaced* by [lanes-that-last](decisions/lanes-that-last.md).
@@ -50,11 +51,13 @@ Also: [relays-in-one-round-trip](decisions/relays-in-one-round-trip.md).
 - [publishing-as-steps](decisions/publishing-as-steps.md): a write as a pure sequence of steps.
 - [carriers](decisions/carriers.md): a member writes for a peer that is short of upload. Two round trips for all were [built and removed](replaced/intents.md).
 - [ids-never-change](decisions/ids-never-change.md): why a post with a wrong date is held, and not signed anew.
+- [editing-a-post](decisions/editing-a-post.md): a later version under the same id, and how its old words lose it.
 - [finished-tombstones](decisions/finished-tombstones.md): evidence that a delete is saved.
 - [profiles-by-fields](decisions/profiles-by-fields.md): profiles that merge without clocks.
 - [sets-of-keys](decisions/sets-of-keys.md): lists of mutes as observed-remove sets.
 - [pending-writes](decisions/pending-writes.md): why a write is refused at once or never.
 - [purges-by-epochs](decisions/purges-by-epochs.md): purges that any holder can apply.
+- [posts-that-fit-a-burst](decisions/posts-that-fit-a-burst.md): what the median post still waited for.
 - [posts-at-full-size](measurements/posts-at-full-size.md): why posts were slow on 100,000 peers.
 
 Also: [pending-parts-at-upgrade](decisions/pending-parts-at-upgrade.md), [many-records-on-poor-links](decisions/many-records-on-poor-links.md), [quicker-posts](decisions/quicker-posts.md), [app-keys](decisions/app-keys.md).

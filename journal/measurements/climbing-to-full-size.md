@@ -94,7 +94,7 @@ Since the last run, lanes fold back into a cool home, copies have an upload shar
 
 ## 400,000 peers
 
-**Questions.** Does the brief's own size keep the promises, with 5,000 posts and 30,000 searches a second? The common words get four times the posts of any run so far, and four times as many sets have three hostile holders.
+**Questions.** Does the full size keep the promises, with 5,000 posts and 30,000 searches a second? The common words get four times the posts of any run so far, and four times as many sets have three hostile holders.
 Does the lab stay valid on 128 machines, and what does a run cost?
 
 **No answer.** The run, at f282243d with seed 9005, went through its traffic, recovery and audit. The machines' time ran out while machine 0 was fetching the others' summaries, and the records went with them.
