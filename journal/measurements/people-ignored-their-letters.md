@@ -25,6 +25,6 @@ Requests now earn those sizes, which takes about 1 kB more for each direct reque
 ## What is left
 
 - **People.** Half of the searches over 400 ms need a second round, as several words do when the list of a common name has split. Most of the rest met silent holders or contacts.
-- **Namesakes.** Since those runs, an identity's first search among namesakes waits for [its list of follows](../decisions/follows.md). No contact starts that read, so it takes 710 ms in the test where the names take 442. Its cost in the benchmark was not measured.
+- **Namesakes.** Since those runs, an identity's first search among namesakes waits for [its list of follows](../decisions/follows.md). No contact started that read, so it took 710 ms in the test where the names take 442. Now only the lists of a circle are read thriftily, and the test passes again. The run of 400,000 still had the slow read.
 - **Rare words** took 146 / 346 ms in one seed and 145 / 281 in another. In the first, nearly all slow or flagged searches met one of a few ranges with two to four hostile or stalled holders. The reader then looks into children that those have invented, or lacks a fourth honest page.
 - **Flags** that were traced had three holders away and a fourth that lied, or too few contacts awake. No hedge mends those, and we did not weaken the rule.

@@ -132,8 +132,13 @@ func (l *Lists) readInTurn(ctx context.Context, owner posting.Key) ([]posting.Ke
 			return nil, ctx.Err()
 		}
 	}
-	return l.read(ctx, owner)
+	return l.read(context.WithValue(ctx, circleKey{}, true), owner)
 }
+
+type circleKey struct{}
+
+// IsForCircle reports whether a read is of one list among a circle's, and not of the viewer's own.
+func IsForCircle(ctx context.Context) bool { return ctx.Value(circleKey{}) != nil }
 
 func finished(keys []posting.Key) *Copy {
 	c := &Copy{began: time.Now(), done: make(chan struct{}), keys: keys, sure: true}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/client/follows"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/data/text"
@@ -21,9 +22,13 @@ const (
 // among finds a query's posts by any of some authors. A word's replicas can filter by author, which takes one
 // shard unless the word is common. Once that would cost more than the authors' own shards, those give the rest.
 func (r *Reader) among(query *text.Query, authors []posting.Key, muted func(posting.Key) bool) finder {
-	// Lists of follows are read by the hundred, and so thriftily.
-	if len(authors) == 1 && !readsFollows(query) {
-		return r.oneQuery(shard.MatchQuery(query.By(authors[0])), query, muted)
+	if len(authors) == 1 {
+		return func(ctx context.Context, q quest) finding {
+			if follows.IsForCircle(ctx) { // whose lists are read by the hundred, and so thriftily
+				return r.oneAuthor(query.By(authors[0]), muted)(ctx, q)
+			}
+			return r.oneQuery(shard.MatchQuery(query.By(authors[0])), query, muted)(ctx, q)
+		}
 	}
 	parts, wanted := make([]finder, len(authors)), map[posting.Key]bool{}
 	form, hasWords := query.String(), len(query.Terms())+len(query.Choices()) > 0

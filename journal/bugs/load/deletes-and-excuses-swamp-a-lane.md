@@ -12,7 +12,7 @@ We infer that three things made the backlog heavier than it had to be:
 |---|---|---|
 | A replica without a lease said so to each writer, several times a round, out of the upload that its polls and copies needed. | It is silent while it is short of upload. [Always being silent](busy-set-collapses-after-two-losses.md) had been rejected, since writers take silence for a swamped set. Now they are right. | `TestAMemberThatIsShortOfUploadSpendsNoneOnWritesThatItCannotServe` |
 | A delete goes to its lane under every width. Each retry went to all of them again. Those no longer said that they had held the post, so it went on to the home too. | It remembers which have saved it, and whether one held the post. | `TestADeleteThatOneLaneHoldsUpLeavesTheOthersAlone` |
-| Seven holders of the author's shard retried a delete as often as its device. | A holder waits a minute after a try at swamped replicas. | `TestOnlyAHoldersRepeatWaitsLongForSwampedReplicas` |
+| Seven holders of the author's shard retried a delete as often as its device. | None. A holder's wait of a minute after such a try (69b2ebe4) was taken out again. | |
 
 **Trial,** in virtual time. Four hundred clients post for 40 s to one range, whose members have 200 kbit/s. Replicas die after 10, 16 and 26 s. Where there are deletes, each saved post is deleted 10 s later. Pending writes were counted every 5 s, in one run of each.
 
@@ -28,5 +28,5 @@ At that load silence gains nothing: without it, the other two left 2 writes pend
 **What is left.** At the higher load the set still saves nothing for 20 s or more. Its upload then goes to polls, comparisons and summonses, and only a tenth or so to the copies that it waits for.
 Nothing moves a lane off a set that has several.
 
-**Cost.** A delete whose device is gone reaches swamped replicas up to a minute later. So it does after a try that nobody answered.
+**Why the minute went.** Frozen replicas look swamped. So after a pause of four peers among seven, a holder's duty was still pending 60 s after all were back, and `TestTheFlagEndsWithinTenSecondsOfAPause` failed. The figures above were measured with the wait.
 A writer cannot tell a short replica without a lease from one that ignores it, so it may appeal against it. We saw trials opened at the higher load, and the five holders that we watched all kept their places.
