@@ -24,6 +24,7 @@ func TestFollowingByTheCommand(t *testing.T) {
 	here.run(1, "no identity named", "follow", idol, "--as", "fam")
 	here.run(0, "saved: not following", "unfollow", idol, "--as", "fan")
 	here.run(0, "Nothing matches", "search", "from:following", "--as", "fan")
+	here.run(0, "Shards: none.", "search", "from:following", "--as", "fan")
 }
 
 func TestTheJavaScriptModuleFollows(t *testing.T) {

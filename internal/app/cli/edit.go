@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/data/text"
 )
 
 func editCommand() *cobra.Command {
@@ -32,13 +31,6 @@ func editCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%s: %w", failedWrite(err), err)
 		}
-		return s.show(map[string]api.State{"state": state}, func() {
-			if state == api.Pending {
-				fmt.Fprintln(s.out, "pending edit of", text.Printable(args[0]))
-				fmt.Fprintln(s.notes, keepsTrying)
-			} else {
-				fmt.Fprintln(s.out, "edited", text.Printable(args[0]))
-			}
-		})
+		return s.showChange(args[0], state, "edit", "edited")
 	})
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func pendingCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "pending", Short: "List the posts, deletes and profiles that are not yet saved", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "pending", Short: "List the writes that are not yet saved", Args: cobra.NoArgs}
 	return withPeer(cmd, func(ctx context.Context, s *session, _ []string) error {
 		writes, err := s.peer.Pending(ctx)
 		if err != nil {
@@ -95,7 +95,7 @@ func confirmCommand() *cobra.Command {
 }
 
 func cancelCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "cancel ID", Short: "Give up a pending post, delete or profile", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "cancel ID", Short: "Give up a pending write", Args: cobra.ExactArgs(1)}
 	return withPeer(cmd, func(ctx context.Context, s *session, args []string) error {
 		state, err := s.peer.Cancel(ctx, args[0])
 		if err != nil {

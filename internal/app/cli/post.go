@@ -151,14 +151,19 @@ func deleteCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.show(map[string]api.State{"state": state}, func() {
-			if state == api.Pending {
-				fmt.Fprintln(s.out, "pending delete of", text.Printable(args[0]))
-				fmt.Fprintln(s.notes, keepsTrying)
-			} else {
-				fmt.Fprintln(s.out, "deleted", text.Printable(args[0]))
-			}
-		})
+		return s.showChange(args[0], state, "delete", "deleted")
+	})
+}
+
+// showChange prints the outcome of an edit or a delete of a post.
+func (s *session) showChange(id string, state api.State, change, done string) error {
+	return s.show(map[string]api.State{"state": state}, func() {
+		if state == api.Pending {
+			fmt.Fprintln(s.out, "pending", change, "of", text.Printable(id))
+			fmt.Fprintln(s.notes, keepsTrying)
+		} else {
+			fmt.Fprintln(s.out, done, text.Printable(id))
+		}
 	})
 }
 

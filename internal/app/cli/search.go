@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -31,8 +32,9 @@ func searchCommand() *cobra.Command {
 		Long: `Find the newest posts that hold all the words, whatever their case.
 
 A query may hold words, #hashtags, "a phrase", -word, pre*, since:DATE and until:DATE (or after:
-and before:), from:me, up to 1,000 from:KEY and 16 from:@name, and labels: reply:ID, root:ID,
-quote:ID, to:KEY, to:me, lang:TAG and has:WORD. A minus sign also leaves out an author or a label.
+and before:), from:me, from:following, up to 1,000 from:KEY and 16 from:@name, and labels:
+reply:ID, root:ID, quote:ID, to:KEY, to:me, lang:TAG and has:WORD.
+A minus sign also leaves out an author or a label.
 Join them with OR, AND, NOT and parentheses. OR binds tighter than a space.
 Quote the whole query to keep #, " and - from the shell and from the flags.`,
 		Example: `  murmur search storm ferry
@@ -170,7 +172,8 @@ func showAnswer[T any](s *session, answer api.Answer[T], printResults func([]T))
 		} else if len(answer.Results) == 0 && !answer.Partial {
 			fmt.Fprintln(s.notes, "Nothing matches.")
 		}
-		fmt.Fprintf(s.notes, "%s in %.0f ms. Shards: %s.\n", count(len(answer.Results), "result"), answer.TookMS, describeShards(answer.Shards))
+		shards := cmp.Or(describeShards(answer.Shards), "none")
+		fmt.Fprintf(s.notes, "%s in %.0f ms. Shards: %s.\n", count(len(answer.Results), "result"), answer.TookMS, shards)
 		until, gap := answer.Gap()
 		switch {
 		case gap != "" && (gap == api.GapUnreachable || !answer.Unsettled()):
