@@ -36,6 +36,7 @@ Measurements of earlier code: [tail](measurements/tail.md), [cheaper-searches](m
 - [hot-pages-without-votes](decisions/hot-pages-without-votes.md): a hot page while three holders are away, and in a flare's first seconds.
 - [shard-size](decisions/shard-size.md): how large a shard and how busy a lane should be.
 - [lanes-that-last](decisions/lanes-that-last.md): a width for each epoch, at places that anyone can compute.
+- [reading-beside-lanes](decisions/reading-beside-lanes.md): which reads a search of a term with lanes can spare.
 - [folding-lanes](replaced/folding-lanes.md): what becomes of lanes that fall silent. *Replaced* by [lanes-that-last](decisions/lanes-that-last.md).
 - [scheduler](decisions/scheduler.md): one owner for the upload, and why queues lost.
 - [congestion](decisions/congestion.md): one measure of shortage, and a pace for writers.
