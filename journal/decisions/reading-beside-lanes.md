@@ -31,6 +31,8 @@ The classes have 123 and 174 timed searches, so **each p99 is one or two searche
 | And the tag gives way, and lookups go on | 177 / 494 | 79% | 177 | 263 / 575 | 0% | 142 / 391 |
 
 The second and third rows also had the trial of claims below. The changes within a row were not measured apart.
+**Seed 2 is worse on both sides.** Several words went from 194 / 1,450 ms and 359 kB to 182 / 610 and 241, the tag and a word from 375 / 1,450 to 272 / 745, and all from 145 / 1,092 to 140 / 567.
+The small form of `words` did not change: 188 / 613 before, and 183 / 584 after. No part was run at its full size.
 
 Flagged pages of a client's walk through 1,350 posts in 64 lanes, beside two liars, on three seeds:
 
