@@ -41,6 +41,7 @@ A limit for each asker alone would not bound a gate's work. The gate now also [c
 
 ## Newcomers ended the migration early
 
-A newcomer that copied an old post took over the work on its late terms, but not its author's card. So it told others that its range was done. Where newcomers were three of every range's five replicas, the median said so all round the ring,
+A newcomer that copied an old post took over the work on its late terms. It owed the author's card only if it was a replica by then, and that duty did not count. So it told others that its range was done. Where newcomers were three of every range's five replicas, the median said so all round the ring,
 and a whole answer denied a post of the first release whose card was still in an old holder's outbox. A change elsewhere drew that ring for the test with 17 newcomers, in which it is one seed of 16. With 40 it is one of four.
-Now whoever copies an old post during the migration owes its card too. All 20 seeds pass.
+Now any duty for a card counts, and a newcomer takes one on as a standby too. Eight seeds of each test pass. With the first half alone, one of six still failed.
+Our first fix had every holder owe a card for each old post that it copied. That was a second copy of a duty that existed, and it made an ordinary upgrade flag its words for some seconds longer.

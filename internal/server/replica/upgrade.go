@@ -1,11 +1,8 @@
 package replica
 
 import (
-	"cmp"
 	"encoding/binary"
-	"iter"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/async"
@@ -80,15 +77,13 @@ func (r *Replica) advanceOldCards() (done bool, err error) {
 	}
 	defer r.Courier.Wake()
 	return false, r.Store.Update(func(w store.Writer) error {
-		return cmp.Or(r.oweCards(w, slices.Values(cards)), w.Put(store.Meta, []byte(metakey.Cards), []byte(cardsOwed)))
+		for _, card := range cards {
+			if err := r.Courier.OweCard(w, card, r.Rand.IntN(ring.Replicas)); err != nil {
+				return err
+			}
+		}
+		return w.Put(store.Meta, []byte(metakey.Cards), []byte(cardsOwed))
 	})
-}
-
-func (r *Replica) oweCards(w store.Writer, cards iter.Seq[*posting.Record]) (err error) {
-	for card := range cards {
-		err = cmp.Or(err, r.Courier.OweCard(w, card, r.Rand.IntN(ring.Replicas)))
-	}
-	return err
 }
 
 // cardsOfAuthorsIn looks at the first entry of each shard.

@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -144,21 +143,10 @@ func (r *Replica) addLateTerms(ctx context.Context, keys []shard.Key) (done []sh
 // keepOldPosts keeps copies, with notes of the work that the posts of earlier releases among them bring.
 func (r *Replica) keepOldPosts(entries []shard.Entry, bulk bool) error {
 	var late []shard.Key
-	cards := map[posting.Key]*posting.Record{}
 	for i := range entries {
-		e := &entries[i]
-		if !r.migration.active.Load() || !e.IsAtAuthor() || e.Record.Kind != posting.Post {
-			continue
-		}
-		if hasLateTerms(e) {
+		if e := &entries[i]; r.migration.active.Load() && hasLateTerms(e) {
 			late = append(late, e.Key())
 		}
-		if e.Record.TextRules == 0 { // its first holders may have handed it on before its card was saved
-			cards[e.Record.Author] = e.Record.Card()
-		}
-	}
-	if len(cards) > 0 {
-		defer r.Courier.Wake()
 	}
 	unchecked := r.findDeletes(r.ctx, entries)
 	if len(late)+len(unchecked) > 0 {
@@ -166,7 +154,7 @@ func (r *Replica) keepOldPosts(entries []shard.Entry, bulk bool) error {
 		defer r.migration.unchecked.Raise()
 	}
 	return r.keepIf(entries, bulk, func(w store.Writer) error {
-		return cmp.Or(lateNotes.put(w, late), uncheckedNotes.put(w, unchecked), r.oweCards(w, maps.Values(cards)))
+		return cmp.Or(lateNotes.put(w, late), uncheckedNotes.put(w, unchecked))
 	})
 }
 
