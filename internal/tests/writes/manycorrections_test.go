@@ -38,7 +38,9 @@ func TestRandomEditsAndDeletesOfPostsEndAlikeUnderEveryWord(t *testing.T) {
 			case act < 9:
 				w.Restart(device)
 			case act == 9:
+				w.Tune = nil // or it would come back as a client
 				w.Restart(members[1+rng.IntN(len(members)-1)])
+				w.Tune = ClientOnly
 			case act == 10:
 				Must(device.Delete(w.Ctx, id, ""))
 				delete(want, id)
