@@ -43,7 +43,7 @@ func (r *Reader) keepingPages(author posting.Key, query string, isFeed bool, fin
 		name := query + string(author[:])
 		kept, ok := r.authorPages.Get(name)
 		written, _ := r.written.Peek(author)
-		ok = ok && time.Since(kept.at) < hot.MaxAge && kept.at.After(written)
+		ok = ok && hot.Age(kept.at) < hot.MaxAge && kept.at.After(written)
 		if ok && isLater && q.high.Compare(kept.high) <= 0 && q.high.Compare(kept.floor) >= 0 {
 			return kept.within(q)
 		}
