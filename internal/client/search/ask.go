@@ -124,6 +124,9 @@ func (s *scan) drive(ctx context.Context, g *gather, first bool) gathered {
 		// Nobody is late whose request is in our own queue, and a hedge would only lengthen that.
 		queue := s.Endpoint.QueueFor(transport.Search)
 		event.Link.Typical, event.Link.Late = event.Link.Typical+queue, event.Link.Late+queue
+		if g.read.Shard.IsLane() && !g.Late() && queue > 0 { // a wave is planned before its queue has formed
+			g.leavesBy = time.Now().Add(event.Link.Late)
+		}
 		actions, got := g.step(event)
 		if got != nil {
 			if s.noteRumours(g); got.relayed {

@@ -47,6 +47,8 @@ type gather struct {
 	followed int
 	// quorate is when a quorum had first answered, and askedForRecords when one of it was last asked again.
 	quorate, askedForRecords time.Time
+	// leavesBy is when requests that were seen in our own queue have had their time.
+	leavesBy time.Time
 	// untried are the claims that the last page waited for, and hasRecords the outcomes of those that were tried.
 	untried    []shard.Handover
 	hasRecords map[shard.Handover]bool

@@ -22,6 +22,9 @@ var hedges = []hedge{
 
 func hasAnswered(p *pagePeer) bool { return p.Answer != nil }
 
+// isOverdue reports whether the replicas are late, and not for our own queue.
+func (g *gather) isOverdue() bool { return g.Late() && g.Due(g.leavesBy) }
+
 // replicasDue: no contact advises relays, two advise none, or the relays have failed. Sparing the replicas is what relays are for.
 func (g *gather) replicasDue(gathered) bool {
 	c := &g.counsel
@@ -43,7 +46,7 @@ func (g *gather) askReplicas(gathered) {
 // standbysDue: the plan asks all seven, or the replicas are late and not just busy, too few, in doubt or divided.
 func (g *gather) standbysDue(got gathered) bool {
 	notJustBusy := !g.Overloaded() || g.Stale() || got.flaw == unconfirmed
-	return g.AllSeven || g.Late() && notJustBusy || g.NeedsStandbys() || got.flaw == lapsed || got.divided
+	return g.AllSeven || g.isOverdue() && notJustBusy || g.NeedsStandbys() || got.flaw == lapsed || got.divided
 }
 
 // recordsDue: pages refer to results that nobody has sent, and the senders have had their time, refused, or sent a page without them.
@@ -62,7 +65,7 @@ func (g *gather) recordsDue(got gathered) bool {
 		return p.Records && hasAnswered(p) && !p.Answer.Relay && !g.isSpare(p.Target)
 	})
 	refused := g.refusals() >= int(g.senders.Count)
-	return g.Late() || got.flaw < noQuorum && (delivered || refused || g.Due(g.quorate.Add(g.Link.Typical/2)))
+	return g.isOverdue() || got.flaw < noQuorum && (delivered || refused || g.Due(g.quorate.Add(g.Link.Typical/2)))
 }
 
 // askForRecords asks the likeliest of the peers whose references are unresolved for their pages in full.

@@ -26,6 +26,8 @@ type progress struct {
 	lagging bool
 	// mayAskAgain says that the first page could come from relays, and has not.
 	mayAskAgain bool
+	// doubtsRest says that some page other than the home's first was in doubt.
+	doubtsRest bool
 
 	reads                                         sync.WaitGroup
 	done                                          chan reading
@@ -246,8 +248,11 @@ func (p *progress) take(got reading) bool {
 		p.unweighed, p.cutShort = got.marks, got.cutShort
 		return false
 	}
-	if p.scanned, p.doubtful = p.scanned+got.scanned, p.doubtful || got.doubtful; speaks {
-		p.noteResponse()
+	// The relays' page replaces the home's first, and the home is read again below it.
+	p.doubtsRest = p.doubtsRest || got.doubtful && !got.from.first
+	p.doubtful = p.doubtsRest || got.doubtful || p.doubtful && !got.relayed
+	if p.scanned += got.scanned; speaks {
+		p.noteResponse(!p.doubtful || p.mayAskAgain && got.from.sampled && !p.doubtsRest)
 	}
 	p.gap = joinGaps(p.gap, got.gap)
 	p.marks.add(got.from.shard, got.marks)
@@ -264,9 +269,10 @@ func (p *progress) take(got reading) bool {
 	return true
 }
 
-func (p *progress) noteResponse() {
+// noteResponse is told whether the scan may still end with a sure page.
+func (p *progress) noteResponse(hopeful bool) {
 	p.responded = true
-	if p.tell(homeResponded); p.unstuck != nil && !p.doubtful {
+	if p.tell(homeResponded); p.unstuck != nil && hopeful {
 		p.unstuck()
 	}
 }

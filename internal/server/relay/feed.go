@@ -92,7 +92,7 @@ func (f *feed) makesPage() bool {
 		f.stalled = !f.newest().isSigned()
 		return false
 	}
-	page := f.pollHolders(last)
+	page := f.pollHolders(last, len(lanes) > 0)
 	if f.stalled = !page.IsSigned(); page.IsSigned() || len(page.Matches) > 0 {
 		f.offer(page, f.Verifier.Now())
 	}

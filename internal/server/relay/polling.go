@@ -8,6 +8,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/client/search"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/dht/lease"
 	"github.com/murmur-search/murmur/internal/hot"
@@ -16,7 +17,7 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// votesWait is how long a root waits for the holders, who may have to read lanes first.
+// votesWait is how long a root waits for holders that read only their own shard.
 const votesWait = 3 * hot.Tick / 4
 
 // poll is a root's request for the holders' votes.
@@ -39,12 +40,17 @@ type pollAnswer struct {
 }
 
 // pollHolders returns the page that their votes make, or failing five votes one that proves itself.
-// They send records one at a time, so that each comes once.
-func (f *feed) pollHolders(last *relayPage) hot.Page {
+// They send records one at a time, so that each comes once. Holders that read lanes get the time of a whole search:
+// a vote that comes after its poll is lost, and the next would take as long.
+func (f *feed) pollHolders(last *relayPage, hasLanes bool) hot.Page {
 	p := &poll{feed: f}
 	p.holders, p.known = f.Reader.HoldersOf(f.ctx, f.home), slices.Clone(last.worthHolding(f.Verifier.Now()))
 	p.answers = make(chan pollAnswer, len(p.holders)) // each has one call out at most
-	ctx, cancel := context.WithTimeout(f.ctx, votesWait)
+	wait := votesWait
+	if hasLanes {
+		wait = search.Deadline + f.Endpoint.LateRTT()
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, wait)
 	defer cancel()
 	senders := wire.Senders{Count: 1, Turn: uint8(f.Rand.IntN(ring.Replicas))}
 	for rank, holder := range p.holders {
@@ -53,7 +59,7 @@ func (f *feed) pollHolders(last *relayPage) hot.Page {
 
 	best, late, waited := hot.Page{}, time.NewTicker(max(f.Endpoint.LateRTT(), time.Millisecond)), 0
 	defer late.Stop()
-	for sending := true; p.out > 0 || len(p.busy) > 0 && ctx.Err() == nil; {
+	for sending, sooner := true, 0; p.out > 0 || len(p.busy) > 0 && ctx.Err() == nil; {
 		select {
 		case a := <-p.answers:
 			p.take(a)
@@ -64,7 +70,10 @@ func (f *feed) pollHolders(last *relayPage) hot.Page {
 		}
 		read, good := f.readFor(f.depth-2*hot.PageSlack, nil), false
 		best, good = p.outcome(f.receiptFor(f.topic, &read, time.Now()))
-		if good && waited >= waitsFor(best) {
+		if !good && hasLanes {
+			sooner = waited // the wait for more votes begins with the first page
+		}
+		if good && waited-sooner >= waitsFor(best) {
 			break
 		}
 		// Three silent holders would send the whole crowd to ask them, and one that lags would stop the page.

@@ -14,11 +14,14 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// ownVote is a holder's latest search for a topic, which serves all roots for half a tick.
+// ownVote is a holder's latest search for a topic, which serves all roots for half a tick. One that took long serves for
+// as long again, or the holder would search without a pause, and never have the upload to be quick.
 type ownVote struct {
 	mu    sync.Mutex
 	page  *relayPage
 	begun time.Time
+	// took is 0 unless it found something.
+	took time.Duration
 	// done is open while it searches.
 	done chan struct{}
 }
@@ -28,7 +31,7 @@ func (r *Relay) ownPage(ctx context.Context, t *topic) *relayPage {
 	own := &t.own
 	own.mu.Lock()
 	t.inDemand.Store(hot.Age(own.begun) < idleTicks*hot.Tick)
-	if own.done == nil && hot.Age(own.begun) >= oneWave {
+	if own.done == nil && hot.Age(own.begun) >= max(oneWave, 2*own.took) {
 		own.begun, own.done = time.Now(), make(chan struct{})
 		held := own.page.worthHolding(r.Verifier.Now())
 		r.workers.Go(func() {
@@ -36,10 +39,14 @@ func (r *Relay) ownPage(ctx context.Context, t *topic) *relayPage {
 			own.mu.Lock()
 			defer own.mu.Unlock()
 			close(own.done)
-			own.page, own.done = page, nil
+			if own.page, own.done, own.took = page, nil, 0; page != nil && len(page.Matches) > 0 {
+				own.took = hot.Age(own.begun)
+			}
 		})
 	}
-	if done := own.done; done != nil {
+	// A crowd cannot wait for a slow search, so the last one answers while the next is under way.
+	standsIn := own.took > oneWave && hot.Age(own.page.AsOf) < hot.NotYetDue
+	if done := own.done; done != nil && !standsIn {
 		own.mu.Unlock()
 		async.Await(ctx, done)
 		own.mu.Lock()

@@ -1,15 +1,18 @@
-# A crowd gives up before the votes on 48 silent lanes are in
+# A crowd gave up before the votes on 48 silent lanes were in
 
-**Open.** `TestAHomeDrainsVotesAndServesReadersBesideSilentLanes` fails on about half of its seeds, mostly with over 50 of 60 answers flagged. None is wrong without a flag.
+**How it showed.** `TestAHomeDrainsVotesAndServesReadersBesideSilentLanes` failed on about half of its seeds, mostly with over 50 of 60 answers flagged. `TestTheCommonestWordFallsSilentAndItsAnswersStayWhole` failed on some.
+Sixty readers come at once for a word whose 48 lanes have fallen silent. They give up after 1.15 or 1.45 s, since the network is strained.
 
-**What a log of all reads shows.** Sixty readers come at once for a word whose 48 lanes have fallen silent. They read a sample, ask again for relays, and give up after 1.15 or 1.45 s, since the network is strained.
-The roots first read a sample too, for 0.2 to 0.3 s, and only then ask for votes. Each holder's vote reads all 48 lanes, mostly of seven holders. In a run that passed those took 0.7 s.
-In one that failed they began later and took 1.2 s, with the holders' requests waiting for upload. So there is no slack, and any change to the peer moves seeds from one side to the other.
+**Causes,** from a log of every read and poll. Each hid the next, so the cures were measured only on top of each other, on six seeds.
 
-| Tried | Seeds that pass |
-|---|--:|
-| Before [the changes to reading](../../decisions/reading-beside-lanes.md) | 1 of 4 |
-| Those, with routes remembered by voters too (kept) | 3 of 5, and 2 of 4 twice on later trees |
-| A holder whose last search took over a tick answers with that page, if it is under 5 s old | 1 of 6 |
+| Cause | Cure | Seeds that pass | Most flagged |
+|---|---|--:|--:|
+| A holder's vote reads all lanes, for 0.7 to 1.75 s. A root waited 0.8 s, and the later votes were lost. | With lanes it waits for a whole search. | 3 | 58 |
+| All lanes' reads were planned before the holder's queue had formed, so all seemed late and asked their standbys. Votes ran out of time, and nearly no poll made a page. | A lane's replicas are not late while its requests were last seen queued. Four polls in five then made a page. | 3 | 32 |
+| Holders searched without a pause, and so never had credit. Roots took the first four votes, which readers must check with busy holders. | A slow vote serves for as long again. The wait for a fifth begins with the fourth. | 3 | 50 |
+| A root that had been idle waited for new searches. | A slow holder answers with its last vote, if that is under 5 s old, while it makes the next. | 2 | 11 |
+| A reader whose first page from the busy home was in doubt stayed flagged, or gave up, though relays then proved the page. | Their page ends that doubt, since the home is read again below it. | **6** | 0 |
 
-**Not tried.** Roots could ask for votes as soon as a lane of their sample shows no new post. A voter could ask no standbys while the replicas' requests are still in its own queue.
+**Wrong guess.** We first tried the fourth cure alone, and one seed of six passed: the last votes were empty, since their searches had run out of time.
+
+**Cost.** A term whose votes take over half a tick has older first pages, by up to 5 s. They still hold every due post. A root of a term with lanes can wait 2 s for holders that are silent.
