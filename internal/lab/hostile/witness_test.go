@@ -1,12 +1,15 @@
 package hostile
 
 import (
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/dht/lease"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -29,9 +32,27 @@ func TestALiarCaughtInRepairLeavesNoRangeInDoubt(t *testing.T) {
 	}
 }
 
+// forgeThenStall sends each neighbour one forgery, and is too busy for the entries that it lists after that.
+func forgeThenStall() []trick {
+	var served sync.Map
+	stall := func(c fetchCall) (wire.Fetched, error) {
+		if _, before := served.Load(c.from.ID); before {
+			return wire.Fetched{}, transport.ErrBusy
+		}
+		fetched, err := c.honest()
+		if slices.ContainsFunc(c.request.Tags, c.wares.Contains) {
+			served.Store(c.from.ID, true)
+		}
+		return fetched, err
+	}
+	forge := poisonRepair(forgeries()[0])
+	return append(forge, on(wire.PullMethod, stall), on(wire.FetchMethod, stall))
+}
+
 func TestACaughtLiarAndTwoNapsLeaveNoRangeInDoubt(t *testing.T) {
 	for name, tricks := range map[string][]trick{
 		"forger": poisonRepair(forgeries()...), "endless summaries": endlessSummaries(), "invented sets": lieAboutSets()[1:],
+		"a forger that then is busy": forgeThenStall(),
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 14, func(w *world) {

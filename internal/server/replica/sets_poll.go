@@ -115,7 +115,9 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 	if request.Knock && !polled.Wait {
 		r.wake.Raise()
 	}
-	if p.source.noteIfLie(err) || forgotten || len(behind.tags) > maxArrears {
+	// A caught liar counts without its data, so it must not drop out by being too busy to send that.
+	p.source.noteIfLie(err)
+	if err != nil && p.source.lying() || forgotten || len(behind.tags) > maxArrears {
 		forgotten, err, *behind = true, nil, arrears{} // its log is no guide to what it holds
 	}
 	unseen := covered.minus(p.covered...)
