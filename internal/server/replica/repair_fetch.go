@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/hot/handover"
 	"github.com/murmur-search/murmur/internal/net/transport"
+	"github.com/murmur-search/murmur/internal/proto/quorum"
 	"github.com/murmur-search/murmur/internal/proto/reconcile"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
@@ -20,6 +21,8 @@ const (
 	pullBatch = 48
 	// bulkAbove is the number of entries above which a copy is logged as a span.
 	bulkAbove = 8
+	// loggedAge is the age up to which neighbours that hold an entry can be expected to have its tag in their logs.
+	loggedAge = changesKept / 2
 )
 
 var (
@@ -29,7 +32,9 @@ var (
 
 // take verifies and keeps what a neighbour has sent. It returns the last key, and how many entries were new.
 // of is the piece that they were compared in, and nil for those that its log has listed.
-func (r *Replica) take(from peerid.Peer, fetched *wire.Fetched, of *piece) (last shard.Key, kept int, err error) {
+func (r *Replica) take(
+	from peerid.Peer, fetched *wire.Fetched, of *piece, firstCopy bool,
+) (last shard.Key, kept int, err error) {
 	entries, t := make([]shard.Entry, 0, len(fetched.Entries)), r.table.Load()
 	for _, stocked := range fetched.Entries {
 		e, err := stocked.Entry()
@@ -49,7 +54,16 @@ func (r *Replica) take(from peerid.Peer, fetched *wire.Fetched, of *piece) (last
 			entries = append(entries, r.weighFinish(e, from.ID))
 		}
 	}
-	return last, len(entries), r.keepCopies(entries, fetched, of != nil && len(entries) > bulkAbove)
+	return last, len(entries), r.keepCopies(entries, fetched, of != nil && r.isBulk(entries, firstCopy))
+}
+
+// isBulk reports whether copies are to be logged as a span. Every neighbour must then compare it before this peer
+// counts towards its lease again. So recent differences are logged by their tags, which the neighbours know.
+func (r *Replica) isBulk(copies []shard.Entry, firstCopy bool) bool {
+	now := r.Clock.Now()
+	return bulkAbove < quorum.Count(copies, func(e shard.Entry) bool {
+		return firstCopy || e.Record == nil || now.Sub(e.Record.ID.Time()).Abs() > loggedAge
+	})
 }
 
 // keepCopies keeps some of a reply's entries, and the duties that come with them.

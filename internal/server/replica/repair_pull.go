@@ -61,7 +61,7 @@ func (r *repairer) pull(ctx context.Context, from peerid.Peer, a *arrears) (forg
 		if err == nil {
 			r.holdTags(batch)
 			// An entry that cannot be taken, such as one dated ahead, must not block those behind it for ever.
-			if _, _, err = r.take(from, &fetched, nil); err != nil {
+			if _, _, err = r.take(from, &fetched, nil, false); err != nil {
 				*a, forgotten = arrears{}, true
 			}
 		}

@@ -164,7 +164,7 @@ func (r *repairer) fetch(ctx context.Context, c *piece, request wire.Fetch, firs
 		return reached, 0, errNoProgress
 	}
 	began := time.Now()
-	reached, kept, err := r.take(c.from, &fetched, c)
+	reached, kept, err := r.take(c.from, &fetched, c, firstCopy)
 	r.noteStored(time.Since(began))
 	if err == nil && 2*kept < len(fetched.Entries) && r.contested(c) {
 		err = errYield // the other partner is ahead

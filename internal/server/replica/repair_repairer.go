@@ -26,7 +26,7 @@ type repairer struct {
 	table   func() *table
 	elapsed func() time.Duration
 	// take verifies and keeps entries. It must not be called under mu.
-	take     func(from peerid.Peer, fetched *wire.Fetched, of *piece) (last shard.Key, kept int, err error)
+	take     func(from peerid.Peer, fetched *wire.Fetched, of *piece, firstCopy bool) (last shard.Key, kept int, err error)
 	unneeded func() bool
 	// drained returns the end of a run of keys, from the given one on, that need not be copied.
 	drained func(from shard.Key, began time.Time) (last shard.Key, ok bool)

@@ -116,7 +116,7 @@ func (r *Replica) inheritFromFellows(ctx context.Context, e *shard.Entry) {
 			if err != nil {
 				return
 			}
-			if _, _, err := r.take(fellow, &fetched, nil); err == nil && r.knowsTermsOf(e) {
+			if _, _, err := r.take(fellow, &fetched, nil, false); err == nil && r.knowsTermsOf(e) {
 				cancel()
 			}
 		})
