@@ -1,6 +1,6 @@
 # A busy range lost every lease, and saved nothing for a minute
 
-**Open,** with one cause fixed. **Found by** a storm on 100,000 peers (d9ae4380).
+**Open,** with three causes fixed. **Found by** a storm on 100,000 peers (d9ae4380).
 
 **How it showed.** Four of 50,000 ranges had no quorum for writes when the audit ended, 76 s after the traffic. In one, all five replicas were honest and awake, and all were `catching-up` from 58 s on, but for moments.
 None said `replicas_lost`. A replica that lacks votes says that within 25 s, so these probably had their votes and waited for copies. The run kept no logs, so that is an inference, and we do not know which shards lay there.
@@ -13,9 +13,12 @@ Three replicas freeze at 1, 8 and 16 s, and all wake at 30 s. From 40 s no repli
 | Cause | State |
 |---|---|
 | A replica that is behind fetches from the share Vital, whose weight is 4. Pages has 24 and Storing 18, and both go on being spent while nobody can serve. | Fixed: Copying, with 36, pays when Vital is short. |
-| A partner's changes are one list for all its stretches. While any are unfetched its report counts nowhere, so the quiet ranges beside a busy one lapse too. | Open. A tag does not say where its entry lies. |
-| A replica without a lease still stores what writers send. Its fellows must copy that too before they have leases, though none of it was acknowledged. | Open |
-| A copy of over eight entries is logged as a span, so every fellow must compare again. Replicas that had all the data then wait for each other. | Open |
+| A partner's changes are one list for all its stretches. While any are unfetched its report counts nowhere, so the quiet ranges beside a busy one lapse too. | Open: `TestKnownBugOneUnfetchedPostEndsAReplicasLeasesOnQuietRanges` |
+| A replica without a lease still stores what writers send. Its fellows must copy that too before they have leases, though none of it was acknowledged. | No cause: it is far worse without. |
+| A copy of over eight entries is logged as a span, so every fellow must compare again. Replicas that had all the data then wait for each other. | Fixed: recent differences are logged by their tags. |
+| A caught liar whose entries cannot be fetched gives no report, so it is no witness. | Fixed: it counts without them. |
+
+## Who pays for repair
 
 **The fix by itself.** A sleeper that has missed 900 posts, and wakes while readers swamp its fellows, serves after 8 and 7 s on two seeds. It took 24 and 25 s (`TestASleeperCatchesUpWhileReadersSwampItsFellows`).
 Those bytes come from readers' pages while the copy lasts. We have not measured what that costs searches in a storm.
@@ -32,6 +35,48 @@ It does not cure the three naps. The table has the posts that were pending at 60
 
 **A wrong guess.** Our first form of the fix changed nothing, to the post. A request is admitted once before it is read, by its class, and that check still asked Vital.
 
-**Not reproduced.** Two of the four ranges had two and three hostile replicas. Those may refuse their copies, so that a lease needs every honest replica, and one that is behind stops the range.
+## Copies that were logged as spans
 
-**Next.** List changes by stretch, and log as spans only first copies.
+In the trace, three replicas had every post and each other's reports, and still no lease. A lease also needs five voters, and the next four were sleepers and stand-ins that were catching up.
+Each page that one of those copied became a span in its log. So it had to be compared again after every poll, over links that the copies had filled, and every comparison found nothing.
+
+The table is for the three naps, with Copying paying, on seeds 1, 2 and 3. The last post is made at 60 s. There is one run for each seed, and runs that differ by a mere trace can end 15 s apart.
+
+| Change | Pending at 80 s | None pending at |
+|---|---|---|
+| None | 1,634, 1,971, 1,623 | 120, 120, 130 s |
+| Differences under 3 minutes old are logged by tag: chosen | 245, 462, 2,098 | 85, 95, 110 s |
+| First copies too, where they are as recent | 455, 614 on seeds 1 and 2 | 95, 100 s |
+| Every copy is logged by tag | 455, 455, 374 | 95, 95, 95 s |
+| That, and a refused pull is repeated for 1.5 s | 1,638, 1,326 on seeds 1 and 3 | 100, 105 s |
+| A replica stores no write while it cannot acknowledge | 2,814, 2,714, 2,581 | Over 200 s on all |
+| That, and every copy by tag | 1,524 on seed 2 | 120 s |
+
+**Why not every copy by tag.** A neighbour knows only the tags in its own log, of the last 6 minutes. It would fetch all of a newcomer's first copy back from the newcomer.
+The chosen rule has that cost only for a neighbour that has just restarted or made its own first copy, and only for the differences. We have not measured it.
+A record's age is read from its ID, so a page with over eight claims, profiles or deletes of old posts is still a span.
+
+**A wrong guess.** We took the writes that a replica stores without a lease for a burden on its fellows. Without them, nothing was saved from 30 s to 130 s.
+Probably they are the cheapest way to catch up, since writers pay for them. They are also what keeps three hostile replicas from dropping a post.
+
+## Two liars
+
+Two of the storm's four ranges had hostile replicas. Here the fourth replica misleads and the fifth forges, and the range takes 30 posts a second for 45 s.
+Two honest replicas freeze at 1 and 8 s and wake at 30 s, and the third stalls twice for 3 s. Without the liars, about 50 posts are pending at most.
+
+Both liars were soon caught. One of them should then have made up the third replica, and [no lease waits for its data](../../../docs/design/replication.md#liars-as-witnesses).
+But a poll gave a report only if its fetch succeeded or showed a new lie, and under load these liars often refused a fetch. Now any failed fetch from a caught liar ends like a lie: its log is given up, and its report stands.
+
+| With differences by tag, on seeds 1, 2 and 3 | Pending at 60 s | None pending at |
+|---|---|---|
+| Before | 834, 791, 741 | 100, 90, 85 s |
+| After | 215, 514, 473 | 85, 85, 85 s |
+
+Two naps beside two liars still stop the range for a while, since only one liar counts. No run stayed stuck as the storm's range did, so that may have a further cause.
+
+## What is left
+
+The three naps still stop the range for up to about 45 s. Its sleepers return to the set while over 1,000 posts behind, and catch up little faster than new posts come.
+
+A tag does not say where its entry lies, so one unfetched entry voids a partner's report for every stretch. To mend that, a poll must name the stretches that its tags lie in, and must not wait for its fetches.
+A partner then needs a date for each stretch, where leases and roll calls now share one. We have not tried it.
