@@ -14,8 +14,8 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// ownVote is a holder's latest search for a topic, which serves all roots for half a tick. One that took long serves for
-// as long again, or the holder would search without a pause, and never have the upload to be quick.
+// ownVote is a holder's latest search for a topic, which serves all roots for half a tick. One that took long serves
+// for as long again, or the holder would search without a pause, and never have the upload to be quick.
 type ownVote struct {
 	mu    sync.Mutex
 	page  *relayPage
