@@ -232,3 +232,9 @@ The run of 100,000 failed, so by the rule at the top this size should wait. We r
 Since that run, a search's lookups go on past silent contacts, a hot page keeps moving on four votes, contacts name a flare's holders for its first seconds, and deletes weigh less on a swamped lane.
 
 **Questions.** On a new seed, with the tag at its true rate, is any write left pending, and does any answer have a silent gap? Did those fixes bring the p99 back under the 578 ms of f43f7a9a? If it misses 380 ms, which searches make up the gap?
+
+## 100,000 peers again, and a tenth that die among 20,000
+
+The run of 400,000 was too slow to reach its audit, so these two began beside it, with the fixes that it had and a few more.
+
+**Questions.** With seed 9101 again, do the day's fixes end the stuck ranges, the pending writes and the audit's stalls? And where tables are sparse, how long do searches wait, and do all ranges save again, when a tenth of the peers die during the event?
