@@ -57,6 +57,9 @@ func newMigration(s store.Store) *migration {
 	return m
 }
 
+// isNewcomer reports whether this peer has joined a migration that is still under way.
+func (m *migration) isNewcomer() bool { return m.joined.Load() && m.active.Load() }
+
 // MarkMigrated is part of the update that makes a new peer.
 func MarkMigrated(w store.Writer) error {
 	return cmp.Or(w.Put(store.Meta, []byte(metakey.Migration), []byte{}),
