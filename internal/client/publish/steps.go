@@ -221,6 +221,8 @@ func (j *job) restorePost() {
 	}
 	if r := j.admit(post); r.admission != nil {
 		j.tryOnce(&delivery{term: shard.From(post.Author, shard.Posts)}, post, r.admission.Pass())
+	} else if r.cutoff != nil { // a purge keeps the post out, so its tombstone must take a slot
+		j.Admitted = false
 	}
 }
 
