@@ -233,6 +233,35 @@ Since that run, a search's lookups go on past silent contacts, a hot page keeps 
 
 **Questions.** On a new seed, with the tag at its true rate, is any write left pending, and does any answer have a silent gap? Did those fixes bring the p99 back under the 578 ms of f43f7a9a? If it misses 380 ms, which searches make up the gap?
 
+**Answers,** at b266165d with seed 9401, on 102 machines. **We stopped it 31 s into its 45 s of traffic, 16 s into the event, so it has no recovery and no audit.** It was valid that far, and took 280 core-hours in its stages, of about 550 as held.
+
+- **No silent gap** among 1,183,244 timed searches. The last run of this size had nine in twice as many.
+- **Searches are slower at the tail: 154 / 1,137 ms, with 1.39% flagged,** against 145 / 578 and 0.40%. The event's first seconds weigh more in so short a run, but every later second was flagged twice as often as that run's mean.
+- Whether writes stay pending is unanswered. Posts that were not saved within 2 s were mostly never asked about again, so the report's p95 of 1.5 s means nothing, and its median of 651 ms is too low.
+
+| Seconds | p99 in each, ms | Over 400 ms | Flagged |
+|---|--:|--:|--:|
+| 0 to 14, before the event | 450 to 498 | 1.5 to 2.1% | 0.45 to 0.64% |
+| 15, the flare's first | 1,251 | 23% | 18% |
+| 16 and 17 | 1,205 and 1,250 | 18 and 5% | 1.5 and 2.0% |
+| 18 to 29 | 529 to 662 | 2.4 to 2.9% | 0.7 to 1.0% |
+
+Of the 43,000 searches over 400 ms:
+
+| Searches | Count | Why |
+|---|--:|---|
+| The hot tag | 18,000 | Nearly all in the flare's first 3 s. Its seven holders got 11,000 requests a second through contacts, and answered 2%. Relays had no page yet, and refused. |
+| Several words, or the tag and one, all in over 0.5% of posts | 10,300 | They read many lanes, with over 40 lookups, and some are refused. |
+| Any with a word in under 0.5% | 10,100 | 1 to 4% of each kind. 0.6 to 1.3% were flagged. We did not trace these. On one machine they are ranges with several holders away or hostile. |
+| People | 3,500 | Their p99 halved, from 1,091 to 563 ms. |
+
+One common word by itself is now the quickest search of all, at 130 / 270 ms. So lanes that last and the map did what they were for, and did not touch the three larger causes.
+Without the flare's first 3 s the p99 would still be about 520 ms. We do not know whether naming the holders to a flare's first readers, which helped on 2,000 peers, is what swamped them here. One seed cannot say.
+
+**What went wrong with the run.** We timed 128 machines and gave 24 back. Two more then lost 55 and 79% of their processor time while preparing, so we began again without them. But the loss moved from machine to machine: in one sample 22 lost over 12%, and one 79%.
+The common clock follows the worst, and was slowed 24 times where the last run needed 8. At that rate the machines' time would have ended during the recovery. That was plain when the traffic began, and we went on for the waits alone.
+Choosing machines once is not enough. The lab would have to move peers off a slow machine, or the run needs machines of its own.
+
 ## 100,000 peers again, and a tenth that die among 20,000
 
 The run of 400,000 was too slow to reach its audit, so these two began beside it, with the fixes that it had and a few more.
