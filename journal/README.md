@@ -135,7 +135,7 @@ Also: [exports](decisions/exports.md).
 - [lab-devices-and-keys](decisions/lab-devices-and-keys.md): authors who keep their devices, and flooders who work for keys.
 - [independent-matcher](decisions/independent-matcher.md): checking answers without the peer's code.
 
-Also: [what-the-cures-cost](measurements/what-the-cures-cost.md), [leads](measurements/leads.md), [tests-put-back](measurements/tests-put-back.md), [lab-links](decisions/lab-links.md), [lab-scale](decisions/lab-scale.md), [lab-full-size](decisions/lab-full-size.md), [lab-replay](decisions/lab-replay.md), [tests-that-replay](decisions/tests-that-replay.md), [known-bugs-that-can-fail](decisions/known-bugs-that-can-fail.md), [cut-schedules](decisions/cut-schedules.md).
+Also: [against-the-fifth-release](measurements/against-the-fifth-release.md), [what-the-cures-cost](measurements/what-the-cures-cost.md), [leads](measurements/leads.md), [tests-put-back](measurements/tests-put-back.md), [lab-links](decisions/lab-links.md), [lab-scale](decisions/lab-scale.md), [lab-full-size](decisions/lab-full-size.md), [lab-replay](decisions/lab-replay.md), [tests-that-replay](decisions/tests-that-replay.md), [known-bugs-that-can-fail](decisions/known-bugs-that-can-fail.md), [cut-schedules](decisions/cut-schedules.md).
 Measurements of earlier code: [scale](measurements/scale.md), [bugs-found-by-the-lab](measurements/bugs-found-by-the-lab.md).
 
 ## Bugs

@@ -146,3 +146,46 @@ Routing tables in these networks hold 100 or 200 peers, far fewer than at full s
 
 [The known issues](../../docs/known-issues/README.md) list every open bug.
 
+
+## The storm against the fifth release
+
+The comparison of 4df89760 and 6efa7fe6 on 2,000 peers is in [what the cures cost](../measurements/what-the-cures-cost.md).
+
+## Against go-libp2p-kad-dht, at ac004c7f
+
+These are four-word searches among 1,000 peers, three times in turn on one machine. Both sides have the storm's delays, with 15% of peers away and 5% stalled. Murmur's links also lose 1% of packets.
+The rival is v0.43.1 over QUIC on an in-memory network, tuned (resiliency 1, optimistic provide, 750 ms timeouts), and fetches unsigned provider records. Its harness is not in this repository.
+
+    murmur-lab run calm --peers 1000 --seed 7201 --for 60s --posts posts.jsonl.gz --set words=4 --set nat=0% --set data=30 \
+        --set cold=on --set disks=memory --set sleepers=15% --set stalls=5% --set idle=0s --set warmup=15s --set settle=5s
+
+| | Murmur (ac004c7f), 4,453 searches | Rival, 400 searches | Ratio of medians | Target |
+|---|--:|--:|--:|--:|
+| Until the call returns, p50, ms | 123, 120, 121 | 1,506, 1,507, 1,507 | 12 | |
+| The same, p99 | 300, 244, 256 | 2,073, 2,183, 2,196 | 8.5 | 5 |
+| Until the last entry arrives, p50 | as above | 306, 305, 311 | 2.5 | |
+| The same, p99 | as above | 748, 748, 655 | 2.9 | 2 |
+| A search, kB | 27, 27, 27 | 649, 645, 646 | 24 | 20 |
+| CPU a search, ms | at most 52, 39, 44 | 262, 247, 253 | **at least 5.7** | 20 |
+
+Murmur's CPU includes all upkeep and the lab, and the rival's does not, so that target is not shown to be met. The lab called all three of Murmur's runs invalid, because their 5 s of recovery were starved. Their timed traffic was not.
+
+## The slowest searches at full size
+
+Each column pools two seeds, with suggestions. Every finished run kept the promises. The last is the peer of 73d8bf02. The `deep` row has one seed.
+
+| | Must reach | 4df89760 | 73d8bf02 |
+|---|--:|--:|--:|
+| All searches, p50 / p99, ms | 150 / 380 | 144 / 663 | 152 / 670 |
+| One word, p99 | 450 | 444 | 471 |
+| Several words, p99 | 450 | 665 | 713 |
+| The hot tag, p99 | 450 | 695 | 670 |
+| The hot tag and a word, p99 | 450 | 1,082 | 1,150 |
+| People, p99 | 450 | 723 | 727 |
+| One round of lookups | 99% | 82% | 83% |
+| Flagged | 0.3% | 0.66% | 0.81% |
+| A search, kB | 50 | 75 | 76 |
+| Whole through a million postings | 99% | 50 of 60 | not measured |
+| Over 400 ms; of which for suggestions | | 4.0%; 1.2% | 5.0%; 2.0% |
+
+[The journal](../measurements/causes-of-the-tail.md) has the causes.

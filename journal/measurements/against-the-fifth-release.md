@@ -1,0 +1,71 @@
+# Against the fifth release and the rival
+
+**Question.** What has the work since 4df89760 gained and cost, on seeds that no tuning used? These are all the runs, on one idle AMD EPYC machine of 32 cores.
+Fixes were still being merged, so each part names its own commit. We did not measure each change by itself here.
+
+## The storm
+
+[Performance](../../docs/verify/performance.md#against-the-fifth-release) has the method and the main figures. Each commit ran under its own lab, so a difference may be the lab's too.
+The clock was slowed by at most 1.05 in the traffic. No timed search lacked a due post, and every timed post was saved.
+
+| 4,000 peers, seeds 40101 to 40103; p50 / p99, ms | 4df89760 | 6c98ec42 |
+|---|--:|--:|
+| One word | 141 / 367, 139 / 337, 139 / 320 | 152 / 376, 151 / 386, 149 / 302 |
+| Several words | 129 / 277, 128 / 284, 127 / 285 | 148 / 313, 148 / 316, 146 / 300 |
+| The hot tag | 153 / 451, 144 / 537, 143 / 429 | 140 / 300, 131 / 258, 131 / 280 |
+| The hot tag and a word | 134 / 382, 138 / 423, 135 / 396 | 151 / 366, 156 / 446, 152 / 372 |
+| People | 151 / 480, 148 / 471, 149 / 489 | 164 / 492, 163 / 477, 163 / 483 |
+| The event's first 10 s | 144 / 421, 138 / 366, 138 / 395 | 151 / 356, 149 / 379, 147 / 335 |
+| The hot tag in those 10 s | 148 / 439, 139 / 357, 140 / 411 | 147 / 347, 141 / 303, 139 / 303 |
+| Timed searches | 9,292; 9,234; 9,351 | 9,304; 9,234; 9,354 |
+| Flagged | 43, 40, 40 | 39, 47, 29 |
+| Saved, p99, s | 7.6, 7.6, 4.8 | 7.6, 9.1, 4.8 |
+| Age of the tag's newest result, p99, s | 4.5, 2.3, 3.9 | 2.3, 2.6, 4.0 |
+| Calls a search | 60, 61, 60 | 61, 61, 60 |
+| Calls a post | 237, 241, 234 | 237, 241, 232 |
+| CPU of a peer, ms a second | 7.0, 6.8, 7.2 | 7.1, 7.1, 7.0 |
+
+- **The hot tag is the only class whose p99 fell with every seed.**
+- **Every other class is slower at the median with every seed,** by 10 to 20 ms. That is about [what the cures cost](what-the-cures-cost.md), and it has not been won back.
+- The median post is 22 to 26 ms quicker. Its tail, flags, bytes, calls, upkeep and processor time show no steady change of over 4%.
+- A storm of this size has few busy words, so it says little about lanes.
+
+## The tail
+
+[The benchmark's page](../../docs/verify/tail.md#today) has the classes for b266165d. We started each part with `murmur-lab run tail-PART --seed S`, and pooled them with `murmur-lab tail`.
+The earlier peers' figures had other seeds, and two seeds of one peer have differed by 130 ms. So the fall of the pooled p99 from 663 to 544 ms is not a fair pair.
+
+| Rarest word's rank; two seeds | Share, % | p50 / p99, ms | Flagged, % | Lacking a post, % | One round, % | kB |
+|---|--:|--:|--:|--:|--:|--:|
+| 1 to 8 | 8.9 | 98 / 433 | 1.5 | 0.09 | 94 | 42 |
+| 9 to 16 | 2.7 | 132 / 799 | 1.0 | 0.63 | 83 | 74 |
+| 17 to 32 | 2.6 | 140 / 719 | 0.9 | 0.55 | 89 | 67 |
+| 33 to 64 | 3.2 | 152 / 472 | 0.6 | 0.35 | 92 | 76 |
+| 65 to 128 | 3.6 | 165 / 888 | 1.3 | 0.06 | 72 | 114 |
+| 129 to 256 | 3.8 | 201 / 1,750 | 3.2 | 0.63 | 40 | 138 |
+| 257 to 512 | 4.2 | 172 / 826 | 1.7 | 0 | 82 | 80 |
+| 513 to 1,024 | 4.6 | 169 / 623 | 0.5 | 0 | 89 | 65 |
+| 1,025 to 2,048 | 4.6 | 152 / 552 | 0.7 | 0 | 88 | 56 |
+| 2,049 to 4,096 | 5.3 | 146 / 470 | 0.3 | 0 | 95 | 50 |
+| Rarer | 31.5 | 149 / 298 | 0.4 | 0 | 95 | 72 |
+
+Ranks 129 to 256 are still the worst. No gap was silent.
+
+| Posts; seeds 40101, 40102 | Saved, p50, ms | p95, s | Not seen saved when the run ended |
+|---|--:|--:|--:|
+| `common` | 407, 383 | 1.9, 3.6 | 292 of 20,436; 898 of 20,270 |
+| `words` | 403, 372 | ∞, 1.0 | 294 of 5,330; 2 of 5,601 |
+| `tag` | 530, 526 | 3.3, 2.9 | 2 of 2,962; 4 of 2,954 |
+
+The parts have no recovery or audit, so they do not show when those posts would have been saved. We did not trace them.
+
+One seed of `--dying` shared the machine, and we stopped it after 13.5 minutes, when only `rare` had ended: 157 / 430 ms, with 2.1% flagged. Two ordinary seeds took 220 core-minutes, and the whole ran the cores nearly full. Give `--dying` a machine to itself.
+
+## The rival
+
+[Performance](../../docs/verify/performance.md#against-go-libp2p-kad-dht) has the figures. To fit three runs of each, the rival's harness left out its calm rows and its publishes, and took 300 samples a row at 16 four-word searches a second.
+Its three other rows under faults still came first, so its tables had met the absent peers. Its figures are within 6% of [the earlier ones](../replaced/earlier-figures.md#against-go-libp2p-kad-dht-at-ac004c7f) at the median.
+Its packets were at most 7 ms late at the p99 in the timed row, and 152 ms in the first run's warm-up. Each of its p99s rests on the slowest four samples.
+
+Murmur's runs were valid for the first time, with 20 s of recovery and a clock that may slow (by at most 1.03 in the traffic). Its CPU a search is all peers' CPU in the traffic, divided by the timed searches.
+**Its median was 121 ms at ac004c7f and is now 147,** though with other seeds and another lab. Several words slowed about as much in the storm.
