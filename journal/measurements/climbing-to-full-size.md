@@ -267,3 +267,20 @@ Choosing machines once is not enough. The lab would have to move peers off a slo
 The run of 400,000 was too slow to reach its audit, so these two began beside it, with the fixes that it had and a few more.
 
 **Questions.** With seed 9101 again, do the day's fixes end the stuck ranges, the pending writes and the audit's stalls? And where tables are sparse, how long do searches wait, and do all ranges save again, when a tenth of the peers die during the event?
+
+**Answers,** at 9e6acddb. Both were valid in every stage, and **both failed.** They took 78 and 9 core-hours in their stages.
+
+| 100,000 peers, seed 9101 | Searches, ms | The hot tag, p99 | Flagged | Flagged in the flare's first second | Saved, p50 / p95 / p99, s | In the audit: lacking, pending |
+|---|--:|--:|--:|--:|--:|--:|
+| d9ae4380 | 152 / 1,010 | 1,150 | 1.23% | 5.3% | 0.76 / 7.5 / 61 | 71, 2,218 |
+| 9e6acddb | 148 / 581 | 501 | 0.75% | 1.6% | 0.72 / 4.8 / 13 | 42, 45 |
+
+The fixes were made on this seed, so the gain may be flattering. It brings the p99 back to about where f43f7a9a had it, with 563 ms. No gap was silent.
+
+- The ranges that were stuck before now save. Another stopped at 51 s and never went on, and two more stopped during the audit. The first has ten honest members, of which three replicas stayed `catching-up` for a minute with no traffic. So [that bug](../bugs/load/busy-range-loses-every-lease.md) has a further cause, or this is another.
+- Four of the five lacking answers that the report kept were for "to", "i", "a" and "the", in the audit's first 0.05 s. Their lanes had been silent for 56 s. So [the cures for that](../bugs/load/crowd-outruns-votes-on-silent-lanes.md) are not enough at this size.
+- The tag with a word is unchanged, at 1,150 ms.
+
+**A tenth of 20,000** died 10 s into the event. The lab killed the peers, and no machine was destroyed. In the next 30 s each second's p99 was 540 to 960 ms, from about 360, and 2 to 4.5% of answers were flagged, from 0.5%.
+183 times a range saved nothing for over 10 s, and posts had a p95 of 21 s. Every timed post was saved in the end. Three ranges never went on, so one post of the audit stayed pending.
+In the one that we read, three of the new replicas had been asleep, down or cut off since the deaths. Fences need three that were awake throughout, and in a storm that is too much to ask.

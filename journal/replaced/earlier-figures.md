@@ -189,3 +189,38 @@ Each column pools two seeds, with suggestions. Every finished run kept the promi
 | Over 400 ms; of which for suggestions | | 4.0%; 1.2% | 5.0%; 2.0% |
 
 [The journal](../measurements/causes-of-the-tail.md) has the causes.
+
+## The storm at every size, at f43f7a9a
+
+These runs had no suggestions. The two largest had the hashtag at its absolute rate. On 400,000 peers, 4 of 347,000 posts were still pending a minute after the traffic had ended.
+
+| Peers | Roofline | Target | 2,000 | 20,000 | 100,000 | 400,000 |
+|---|--:|--:|--:|--:|--:|--:|
+| Promises | | kept | kept | kept | **silent gaps** | **silent gaps; 4 posts pending** |
+| All searches but deep ones, ms | 96 / 219 | 140 / 300 | **144 / 312** | **141 / 347** | 134 / **563** | **145 / 578** |
+| One word, p99 | | 400 | 335 | 331 | **421** | 391 |
+| Several words, p99 | | 400 | 267 | 336 | **480** | **651** |
+| The hot tag, p99 | | 400 | 306 | 329 | **642** | **466** |
+| The hot tag and a word, p99 | | 400 | 385 | **458** | **571** | **892** |
+| People, p99 | | 400 | 310 | 361 | **606** | **1,091** |
+| The event's first 10 s, p99 | | 400 | 314 | 360 | **718** | **575** |
+| Flagged `partial` | | 0.5% | 0.09% | 0.09% | 0.30% | 0.40% |
+| Lacking a due post | | 0.1% | none | 0.001% | 0.05% | 0.09% |
+| Lacking one with no flag | | none | none | none | **0.0005%** | **0.0004%** |
+| Saved, p50 / p95, s | 0.29 at p50 | 0.4 / 2 | **0.58 / 3.3** | **0.61 / 2.5** | **0.77 / 5.5** | **0.79 / 4.8** |
+| Age of the tag's newest result, p99, s | | 3 | 2.5 | 2.6 | **3.2** | **3.1** |
+| A search, kB | 8.4 | 40 | **46** | **47** | **45** | **67** |
+| A post, kB | 54 | 110 | **133** | **140** | **150** | **167** |
+| Upkeep of a member, kbit/s | 9 | 20 | **28** | **32** | **43** | **46** |
+| Busiest upload, kbit/s | | 1,000 | 881 | 922 | 972 | 980 |
+| Fullest store against the mean | | 10 | 2.4 | 7.4 | **14** | **13.7** |
+| Seed; machines of 8 cores; clock [slowed](lab-clock.md#a-slowed-clock) by | | | 9007; 1; 1.1 | 9007; 4; 4.0 | 9007; 32; 5.9 | 9006; 105; 8.1 |
+
+These runs load 20 posts a peer. With the full 375, the run of 2,000 on four machines kept the promises, with searches of 149 / 317 ms and 47 kB.
+
+## Faults before fences
+
+| Run | Result |
+|---|---|
+| The storm on 2,000 peers with real files, on 20 machines in real time. During the event three were cut off for 25 s, two lost power, and two were destroyed. | **Neither of [two runs](../measurements/climbing-to-full-size.md#real-faults-on-20-machines) passed, or was valid.** No saved post was seen to be lost. In the first (7fcb1182) the slowest search took 1.5 s and 95% of posts were saved within 21 s, but nine stayed pending. In the second, two more machines were starved throughout, searches took up to 10 s, and 417 writes stayed pending. |
+| A model-written checker apart from the lab's, on 10 to 25 processes: nine runs with kills, pauses, cuts, old disks, slow links and shared identities | None of 16,504 posts was lost, and none of 131,677 answers lacked one without a flag. A renamed person came on two pages. **Writes waited up to 75 s** after cuts had healed. Folders of all three releases opened whole, with pending writes and handed-over shards. The checker is not in this repository. |
