@@ -49,7 +49,7 @@ The earlier peers' figures had other seeds, and two seeds of one peer have diffe
 | 2,049 to 4,096 | 5.3 | 146 / 470 | 0.3 | 0 | 95 | 50 |
 | Rarer | 31.5 | 149 / 298 | 0.4 | 0 | 95 | 72 |
 
-Ranks 129 to 256 are still the worst. No gap was silent.
+Ranks 129 to 256 are still the worst. The runs of `common`, `words` and `tag` had no silent gap, and we did not read that count for the others.
 
 | Posts; seeds 40101, 40102 | Saved, p50, ms | p95, s | Not seen saved when the run ended |
 |---|--:|--:|--:|
@@ -69,3 +69,19 @@ Its packets were at most 7 ms late at the p99 in the timed row, and 152 ms in th
 
 Murmur's runs were valid for the first time, with 20 s of recovery and a clock that may slow (by at most 1.03 in the traffic). Its CPU a search is all peers' CPU in the traffic, divided by the timed searches.
 **Its median was 121 ms at ac004c7f and is now 147,** though with other seeds and another lab. Several words slowed about as much in the storm.
+
+## Machines that fail
+
+These ran side by side in virtual time at df3780ab, for at most five minutes. [Performance](../../docs/verify/performance.md#faults) has the commands.
+A run of `machines` on 600 peers (seed 40101) had not ended by then, so it has no verdict. The others kept the promises, had no silent gap, and saved every timed post.
+
+| Run, peers, seed | Timed searches | Flagged | Flagged and lacking a post | Saved, p50 / p95 / p99, s |
+|---|--:|--:|--:|--:|
+| `machines`, 400, 40102 | 4,566 | 467 | 137 | 0.54 / 15 / 31 |
+| `machines`, 400, 40103 | 4,620 | 272 | 90 | 0.54 / 21 / 33 |
+| `machines`, 240, 40104 | 2,768 | 246 | 47 | 0.67 / 51 / 61 |
+| `machines`, 240, 40105 | 2,734 | 280 | 51 | 0.80 / 45 / 57 |
+| `blackout-for-good`, 240, 40101 | 2,855 | 2,292 | 17 | 59 / 107 / 157 |
+
+The blackout had 150 s of traffic and not 17 minutes, so it cannot judge posts from 15 minutes on.
+**None of its answers for ranges that kept their majority was whole from 60 s after the loss,** against a target of 99.5%. So the flags seem to cover the whole network and not single ranges. It is one seed, and we did not trace it.

@@ -189,3 +189,11 @@ Each column pools two seeds, with suggestions. Every finished run kept the promi
 | Over 400 ms; of which for suggestions | | 4.0%; 1.2% | 5.0%; 2.0% |
 
 [The journal](../measurements/causes-of-the-tail.md) has the causes.
+
+## Machines that fail, in virtual time
+
+These had 2,000 peers in 20 groups.
+
+| Run | Result |
+|---|---|
+| `run machines --seed S --posts posts.jsonl.gz --set audit-posts=1000`: with seed 7301 (da2a5d8f), 7302 and 7303 (27f4fb82) | Two kept the promises. **On 7303, 49 writes did not resume,** where a run of neighbours had lost [five of nine voters](../../docs/known-issues/replica-sets.md). **8 to 17%** of answers were flagged, and 95% of posts were saved within **47 to 53 s**. |
