@@ -214,7 +214,7 @@ These runs had no suggestions. The two largest had the hashtag at its absolute r
 | Upkeep of a member, kbit/s | 9 | 20 | **28** | **32** | **43** | **46** |
 | Busiest upload, kbit/s | | 1,000 | 881 | 922 | 972 | 980 |
 | Fullest store against the mean | | 10 | 2.4 | 7.4 | **14** | **13.7** |
-| Seed; machines of 8 cores; clock [slowed](lab-clock.md#a-slowed-clock) by | | | 9007; 1; 1.1 | 9007; 4; 4.0 | 9007; 32; 5.9 | 9006; 105; 8.1 |
+| Seed; machines of 8 cores; clock [slowed](../../docs/verify/lab-clock.md#a-slowed-clock) by | | | 9007; 1; 1.1 | 9007; 4; 4.0 | 9007; 32; 5.9 | 9006; 105; 8.1 |
 
 These runs load 20 posts a peer. With the full 375, the run of 2,000 on four machines kept the promises, with searches of 149 / 317 ms and 47 kB.
 
@@ -224,3 +224,11 @@ These runs load 20 posts a peer. With the full 375, the run of 2,000 on four mac
 |---|---|
 | The storm on 2,000 peers with real files, on 20 machines in real time. During the event three were cut off for 25 s, two lost power, and two were destroyed. | **Neither of [two runs](../measurements/climbing-to-full-size.md#real-faults-on-20-machines) passed, or was valid.** No saved post was seen to be lost. In the first (7fcb1182) the slowest search took 1.5 s and 95% of posts were saved within 21 s, but nine stayed pending. In the second, two more machines were starved throughout, searches took up to 10 s, and 417 writes stayed pending. |
 | A model-written checker apart from the lab's, on 10 to 25 processes: nine runs with kills, pauses, cuts, old disks, slow links and shared identities | None of 16,504 posts was lost, and none of 131,677 answers lacked one without a flag. A renamed person came on two pages. **Writes waited up to 75 s** after cuts had healed. Folders of all three releases opened whole, with pending writes and handed-over shards. The checker is not in this repository. |
+
+## Machines that fail, in virtual time
+
+These had 2,000 peers in 20 groups.
+
+| Run | Result |
+|---|---|
+| `run machines --seed S --posts posts.jsonl.gz --set audit-posts=1000`: with seed 7301 (da2a5d8f), 7302 and 7303 (27f4fb82) | Two kept the promises. **On 7303, 49 writes did not resume,** where a run of neighbours had lost [five of nine voters](../../docs/known-issues/replica-sets.md). **8 to 17%** of answers were flagged, and 95% of posts were saved within **47 to 53 s**. |
