@@ -23,11 +23,13 @@ const (
 // shard unless the word is common. Once that would cost more than the authors' own shards, those give the rest.
 func (r *Reader) among(query *text.Query, authors []posting.Key, muted func(posting.Key) bool) finder {
 	if len(authors) == 1 {
+		own := query.By(authors[0])
+		thrifty, quick := r.oneAuthor(own, muted), r.oneQuery(shard.MatchQuery(own), query, muted)
 		return func(ctx context.Context, q quest) finding {
-			if follows.IsForCircle(ctx) { // whose lists are read by the hundred, and so thriftily
-				return r.oneAuthor(query.By(authors[0]), muted)(ctx, q)
+			if follows.IsForCircle(ctx) { // whose lists are read by the hundred
+				return thrifty(ctx, q)
 			}
-			return r.oneQuery(shard.MatchQuery(query.By(authors[0])), query, muted)(ctx, q)
+			return quick(ctx, q)
 		}
 	}
 	parts, wanted := make([]finder, len(authors)), map[posting.Key]bool{}

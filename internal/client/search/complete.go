@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/client/vocabulary"
 	"github.com/murmur-search/murmur/internal/data/text"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
@@ -30,15 +31,6 @@ type prefetch struct {
 	done   chan struct{}
 	posts  []api.Post
 	people []api.Profile
-}
-
-func (p *prefetch) isDone() bool {
-	select {
-	case <-p.done:
-		return true
-	default:
-		return false
-	}
 }
 
 // prefetches are the latest, oldest first.
@@ -120,13 +112,10 @@ func (r *Reader) namesAfter(ctx context.Context, request api.Request, me Me) (na
 func (r *Reader) prefetch(ctx context.Context, request api.Request, me Me) (ended []*prefetch) {
 	all := r.beginPrefetch(ctx, request, me)
 	if i := slices.IndexFunc(all, func(p *prefetch) bool { return p.request == request }); i >= 0 {
-		select {
-		case <-all[i].done:
-		case <-ctx.Done():
-		}
+		async.Await(ctx, all[i].done)
 	}
 	return slices.DeleteFunc(all, func(p *prefetch) bool {
-		return !p.isDone() || p.request.As != request.As || p.request.Unmuted != request.Unmuted
+		return !async.Ready(p.done) || p.request.As != request.As || p.request.Unmuted != request.Unmuted
 	})
 }
 
@@ -137,7 +126,7 @@ func (r *Reader) beginPrefetch(ctx context.Context, request api.Request, me Me) 
 	defer f.mu.Unlock()
 	f.all = slices.DeleteFunc(f.all, func(p *prefetch) bool { return time.Since(p.began) > prefetchLasts })
 	isBegun := slices.ContainsFunc(f.all, func(p *prefetch) bool { return p.request == request })
-	out := quorum.Count(f.all, func(p *prefetch) bool { return !p.isDone() })
+	out := quorum.Count(f.all, func(p *prefetch) bool { return !async.Ready(p.done) })
 	if !isBegun && out < prefetchesAtOnce && ctx.Err() == nil && !r.inTrouble() && !r.Closed() {
 		p := &prefetch{request: request, began: time.Now(), done: make(chan struct{})}
 		f.all = append(f.all[max(len(f.all)+1-maxPrefetches, 0):], p)
