@@ -114,7 +114,7 @@ func TestAFeedIsCheaperAgainAndStaysWholeWhenItsReplicasChange(t *testing.T) {
 			return must(w.reader.Status(w.ctx)).BytesSent.Search - before
 		}
 		first, lookedUp := read(), lookups.Load()
-		if again := read(); again >= first || lookedUp < 20 || lookups.Load() > 0 {
+		if again := read(); again > first*8/10 || lookedUp < 20 || lookups.Load() > 0 {
 			w.Errorf("the reader sent %d bytes and %d lookups, and then %d and %d", first, lookedUp, again, lookups.Load())
 		}
 
