@@ -76,15 +76,7 @@ func (r *routers) restart(movers int, later time.Duration) {
 		r.mapped[i] = Must(r.w.Net.AddAt(newSubnet(i), HomeLink))
 	}
 	r.mu.Unlock()
-	r.w.Eventually("the movers are reachable", func() bool {
-		// One that has found itself behind a NAT rests for minutes unless it is used, and no mapper tells it of its port.
-		for _, p := range r.w.Peers[first:] {
-			if p.Client().Overlay.Presence().Unreachable {
-				Must(p.Search(r.w.Ctx, api.Request{Query: "ferry"}))
-			}
-		}
-		return unreachable() == 0
-	})
+	r.w.Eventually("the movers are reachable", func() bool { return unreachable() == 0 })
 }
 
 func TestANetworkComesBackAfterRoutersRestartWithNewAddresses(t *testing.T) {
