@@ -17,6 +17,7 @@
 #define BREAK_UNFENCES  8
 #define NOT_ON_DISK     9
 #define KNOW_THE_PAST   10
+#define BOTH_FLANKS     11
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -64,6 +65,8 @@ end:	do
 	:: d_step { fences -> backup = 1; printf("their disks are copied\n") }
 	:: d_step { fences = backup && !rule(NOT_ON_DISK); printf("they restart from the copies\n") }
 	:: d_step { cut && !away && (fences || !rule(FOUR_FENCE)) -> taken = 1; printf("the replica takes their word\n") }
+	/* It needs no fence of its own for that. The cut may leave it only liars on one side, but the other side has neighbours. */
+	:: d_step { cut && !away && (fences || !rule(BOTH_FLANKS)) -> taken = 1; printf("it takes the word of its flanks\n") }
 	:: d_step { !away -> away = 1; printf("the replica is away\n") }
 	:: d_step { away -> away = 0; taken = taken && !rule(BREAK_UNFENCES); printf("it is back, with a break\n") }
 	:: d_step { rooted -> rooted = 0; taken = 0; printf("it is replaced by one with no past\n") }

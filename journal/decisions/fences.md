@@ -93,3 +93,32 @@ What is left is a replica's own fence from before a break, which three liars can
 
 A flagged gate grants nothing in the period in which it resumed. Each replica dated that by its own last lapse, so after a loss any three naps or restarts shut the gate for the rest of a period. It now goes by the date of the doubt, unless it has had a break.
 `TestNapsDoNotShutAGateThatHasLostReplicas` fails without that.
+
+## Replicas that slept through the loss
+
+**Problem.** When a tenth of 20,000 peers died in a storm, three ranges never saved again. A replica had to have fenced the dead itself, so it had to be awake from their eviction to their drop.
+
+**A small network that does the same.** Of 48 members with the rules of a large network, 18 neighbours stall, nap and restart for one to two minutes, and six among ten of them die. Then all the living wake.
+In every range that we read, the replicas that wrote nothing had leases, and no fence of their own, while six or more of their partners gave one.
+
+| Option | Outcome |
+|---|---|
+| The waker counts its old baseline again | Rejected on paper. Those who answer may have been dropped by the five in batches, and have borrowed since. |
+| More of the nine voters | Rejected on paper. Beyond a cut along the ring a replica reaches only liars, so all of them may lie. |
+| Five of nine members on each side | If 72% are witnesses, a side falls short 8% of the time (computed). |
+| **Five of twelve on each side, within 24 mean gaps** | It falls short 0.6% of the time. With 5% liars, 0.02% of flanks have five, where 0.12% of ranges have three hostile replicas (both computed). |
+
+The price in safety is a cut along the ring, a standing that has crept to it, and five liars among the twelve nearest on the replica's own side.
+A holder polls up to 24 members every 6 s while it waits for a fence. Most are its partners anyway.
+
+| 36 seeds that we had not read, one run each | Some range has under three writers 100 s after the waking | Some replica still writes nothing | Longest wait for all five |
+|---|--:|--:|--:|
+| Own fences only | 7 | 26 | never |
+| With flanks | 0 | 0 | 41 s |
+
+`TestReplicasThatSleptThroughALossTakeItsFencesFromTheirFlanks` keeps one such case, and `TestOneFlankGivesNoFence` the guard.
+
+## Why a lasting blackout among 240 flags every range
+
+Half of that scenario's peers are behind NAT, so it has about 120 members, and the rules of small networks. A log of seed 40101, at a lower load, shows 72 turning split from 5 to 35 s after the loss, and none whole again.
+One then had 59 live members in a baseline of 105, or 56%, where it needs 62%: the sleepers count as silent. A split flags every answer. So it is the known limit of 38%, and no fault of fences or leases.

@@ -10,16 +10,20 @@ import (
 // count those whom their side has evicted, so each side's standing creeps. But two neighbours that were in one baseline
 // count the same members, and at most one stays Whole when they are parted. That one fences the other by dropping it.
 
-// fenceGaps is how far away, in mean gaps, a member can be fenced. It is a twentieth of a table of 512, by which the
+// FenceGaps is how far away, in mean gaps, a member can be fenced. It is a twentieth of a table of 512, by which the
 // two baselines can differ.
-const fenceGaps = 24
+const FenceGaps = 24
 
 // fenceShare is the part of its baseline that a peer must keep while it drops those whom it fences. It overlaps their
 // Whole share by 24 points, of which different tables can take 12, and liars the rest.
 const fenceShare = 66
 
-// Fencers is how many of a range's voters must call a member fenced.
+// Fencers is how many of a range's voters must call a member fenced, for a holder that has fenced it too.
 const Fencers = 4
+
+// A holder that was away for the drop needs the word of FlankFencers of the Flank nearest members, on each side of
+// itself. Beyond a cut along the ring it may reach only liars, but one of its flanks is on its own side.
+const Flank, FlankFencers = 12, 5
 
 // mayFence reports whether this peer and a member that leaves its table now have had nearly the same baseline.
 // A peer that has only just enrolled may have taken the member from a stale table.
@@ -29,7 +33,7 @@ func (s *State) mayFence(m Member, now Time) bool {
 	}
 	total, _ := s.size()
 	apart := ring.Arc{From: 0, To: min(m.Pos-s.self.Pos, s.self.Pos-m.Pos)}
-	return !s.large() || s.isNear(m.Pos) && apart.Share()*float64(total) <= fenceGaps*s.wholeArc.Share()
+	return !s.large() || s.isNear(m.Pos) && apart.Share()*float64(total) <= FenceGaps*s.wholeArc.Share()
 }
 
 // Fenced returns the members that this peer has fenced, if it is Whole. None of them is, until it has had a break.

@@ -76,6 +76,23 @@ func (w *world) hearVoters(at int, said map[*peer][]*peer) (fellows []*peer, wor
 	return fellows, words, liars
 }
 
+// flanksFence reports whether enough members on each side of a replica call another fenced. Every liar does.
+func (w *world) flanksFence(at int, q *peer, said map[*peer][]*peer) bool {
+	p, n := w.ring[at], len(w.ring)
+	for _, step := range [...]int{-1, 1} {
+		words := 0
+		for i, members := 1, 0; members < Flank && i < n; i++ {
+			if v := w.ring[(at+i*step+n)%n]; p.table[v] {
+				members, words = members+1, words+btoi(v.lies || w.reaches(p, v) && slices.Contains(said[v], q))
+			}
+		}
+		if words < FlankFencers {
+			return false
+		}
+	}
+	return true
+}
+
 // takeFences is for the first replica of a range. One fenced voter of five lets it pass over the other four.
 func (w *world) takeFences(at int, said map[*peer][]*peer) {
 	p := w.ring[at]
@@ -84,7 +101,7 @@ func (w *world) takeFences(at int, said map[*peer][]*peer) {
 	for i, live := 1, 0; live < ring.Replicas && i < len(w.ring); i++ {
 		q := w.ring[(at-i+len(w.ring))%len(w.ring)]
 		if live += btoi(p.table[q]); !p.table[q] {
-			p.fenced[q] = p.fenced[q] || p.own[q] && words[q]+liars >= Fencers
+			p.fenced[q] = p.fenced[q] || p.own[q] && words[q]+liars >= Fencers || w.flanksFence(at, q, said)
 			passed = append(passed, q)
 		}
 		if !p.fenced[q] {

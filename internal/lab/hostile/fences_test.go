@@ -6,6 +6,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/standing"
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 )
@@ -60,6 +61,39 @@ func TestAFenceOutlastsItsWitnesses(t *testing.T) {
 			time.Sleep(2 * due)
 		}
 		w.saveWithin(due)
+	})
+}
+
+// sleepThroughALoss kills five replicas, and has three of the next five sleep until those have been dropped.
+func (w *world) sleepThroughALoss(near []*device) {
+	w.start()
+	w.publish(1)
+	time.Sleep(2 * due)
+	for _, d := range near[:5] {
+		d.host.Unplug()
+	}
+	sleepers := near[6:9]
+	setState(sleepers, simnet.Asleep)
+	time.Sleep(fencedWithin)
+	setState(sleepers, simnet.Awake)
+	time.Sleep(6 * due)
+}
+
+func TestReplicasThatSleptThroughALossTakeItsFencesFromTheirFlanks(t *testing.T) {
+	inShrunkenNetwork(t, 36, func(w *world, near []*device) {
+		w.sleepThroughALoss(near)
+		w.saveWithin(3 * due)
+	})
+}
+
+// All members after the first sleeper give their word, and only four before it.
+func TestOneFlankGivesNoFence(t *testing.T) {
+	inShrunkenNetwork(t, 48, func(w *world, near []*device) {
+		w.corrupt(near[len(near)-standing.Flank:len(near)-standing.FlankFencers+2], keepFencesSecret())
+		w.sleepThroughALoss(near)
+		if reads, _, writes := near[6].Duty(wordShard().Position()); !reads || writes {
+			w.Errorf("the first sleeper reads: %t, and writes: %t", reads, writes)
+		}
 	})
 }
 

@@ -69,14 +69,18 @@ func TestASetThatLosesFourVotersWhileOneRestartsSavesUnderTheFlag(t *testing.T) 
 	}
 }
 
+func keepFencesSecret() []trick {
+	return []trick{on(wire.PollMethod, func(c pollCall) (wire.Polled, error) {
+		polled, err := c.honest()
+		polled.Fenced = nil
+		return polled, err
+	})}
+}
+
 // Its original may be running at the old address, and be the fifth vote of the four. No fence makes up for it here.
 func TestAVoterThatStartsAtANewAddressIsNoFifthVote(t *testing.T) {
 	inShrunkenNetwork(t, 24, func(w *world, voters []*device) {
-		w.corrupt(voters, []trick{on(wire.PollMethod, func(c pollCall) (wire.Polled, error) {
-			polled, err := c.honest()
-			polled.Fenced = nil
-			return polled, err
-		})})
+		w.corrupt(voters, keepFencesSecret())
 		w.start()
 		w.publish(1)
 		time.Sleep(due)

@@ -163,6 +163,7 @@ func (l *leasing) interestsOf(t *table, self ring.Position, now time.Duration) i
 			}
 		}
 	}
+	l.wantFlanks(w, t)
 	return w
 }
 
