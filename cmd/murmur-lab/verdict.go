@@ -56,6 +56,7 @@ func (o *verdictOptions) report(stdout io.Writer, record *history.Record, result
 	files := map[string]func(io.Writer) error{
 		"report.txt": r.WriteText, "report.json": r.WriteJSON, "report.html": r.WriteHTML, "trace.txt": r.WriteTrace,
 		"explain.txt": r.WriteExplanation,
+		"time.txt":    r.WriteTime,
 	}
 	if searches := r.SampledSearches(); len(searches) > 0 {
 		files[report.SampleFile] = func(w io.Writer) error { return report.WriteSampledSearches(w, searches) }

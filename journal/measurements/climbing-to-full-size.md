@@ -284,3 +284,10 @@ The fixes were made on this seed, so the gain may be flattering. It brings the p
 **A tenth of 20,000** died 10 s into the event. The lab killed the peers, and no machine was destroyed. In the next 30 s each second's p99 was 540 to 960 ms, from about 360, and 2 to 4.5% of answers were flagged, from 0.5%.
 183 times a range saved nothing for over 10 s, and posts had a p95 of 21 s. Every timed post was saved in the end. Three ranges never went on, so one post of the audit stayed pending.
 In the one that we read, three of the new replicas had been asleep, down or cut off since the deaths. Fences need three that were awake throughout, and in a storm that is too much to ask.
+
+## 400,000 peers, with each search's time divided
+
+**Questions.** No run has said where a search's time goes, only which searches were slow. At full size, how much of it is links, bytes, computing and waiting, and for what? How busy are the peers? Why are the slowest 1% last?
+A small network cannot say: it has no flare of 12,000 searches a second, and few words with lanes. The last run of this size had no audit, so are the promises kept?
+
+**Answers** are in [an entry of their own](where-the-time-goes.md).

@@ -42,6 +42,8 @@ type Call struct {
 	Answered time.Duration // zero if no reply had come when the search ended
 	Sends    int           // zero if it was still running
 	Busy     bool
+	// Trip is what the two access links add to a round trip, and Sending what bytes added to the last packet of the reply.
+	Trip, Sending time.Duration
 }
 
 func (e Costs) addTo(r *Record) { r.Costs = append(r.Costs, e) }

@@ -1,6 +1,9 @@
 package history
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 const lookup = "lookup"
 
@@ -16,10 +19,11 @@ type Path struct {
 	Relays, Busy bool
 	// Stricken says that a blackout may have left one of its ranges under three working replicas.
 	Stricken bool
+	Timeline Timeline
 }
 
-// PathOf takes the calls in the order in which they began.
-func PathOf(calls []Call) (p Path) {
+// PathOf takes the calls in the order in which they began, and how long the search took.
+func PathOf(calls []Call, took time.Duration) (p Path) {
 	chains := make([]int, len(calls))
 	for i, c := range calls {
 		if c.Method == lookup {
@@ -36,6 +40,7 @@ func PathOf(calls []Call) (p Path) {
 		}
 	}
 	p.Trips, p.Rounds = slices.Max(append(chains, 0)), roundsOf(calls)
+	p.Timeline = timelineOf(calls, took)
 	return p
 }
 

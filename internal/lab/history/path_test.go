@@ -17,7 +17,7 @@ func TestRoundsOfLookupsLeaveHedgesOut(t *testing.T) {
 		append(twoTerms, lanes...),
 		append(append(twoTerms, lanes...), child),
 	} {
-		if got := PathOf(calls).Rounds; got != want {
+		if got := PathOf(calls, time.Second).Rounds; got != want {
 			t.Errorf("%d rounds in %v, want %d", got, calls, want)
 		}
 	}

@@ -15,6 +15,8 @@ type Upload struct {
 	Search, Publish, Repair, Membership uint32
 	// Peak is the most bytes in any 10 s that ended since the peer's last sample.
 	Peak int64
+	// Syncing is how long its disk was busy, if that is simulated.
+	Syncing time.Duration
 }
 
 // Total is the bytes of every kind.

@@ -24,6 +24,8 @@ type Strain struct {
 	Machine, Peers, Cores int
 	// Real is the real time that the second took, and Paused the part of it in which the machine collected garbage.
 	Real, Paused, CPU time.Duration
+	// Stolen is the processor time that a virtual machine's host kept from it.
+	Stolen time.Duration
 	// Its peers read so many Packets, which had Waited for the machine so long in all. VeryLate ones waited 20 ms.
 	Packets, VeryLate int64
 	Waited            time.Duration

@@ -28,7 +28,7 @@ func TestARunExplainsItsSlowRequests(t *testing.T) {
 		{Method: "lookup", Answered: 2}, {Method: "lookup", From: 1, Answered: 3},
 		{Method: "relay", From: 2, Answered: 4, Busy: true}, {Method: "read", From: 4, Answered: 6},
 		{Method: "read", From: 6},
-	})
+	}, time.Second)
 	record.Add(history.Publish{Op: history.Op{End: 2 * time.Second}, Text: "y z", Receipt: history.Receipt{
 		ID: "y", State: history.Pending,
 		Shards:    []history.Placement{{Term: "y", Replicas: three, Acked: three[:2]}, {Term: "z", Acked: three}},

@@ -31,6 +31,7 @@ type Effort struct {
 	Slowed      Number `json:"slowed"`
 	Paused      Number `json:"paused"`
 	Busy        Number `json:"busy"`
+	Stolen      Number `json:"stolen"`
 	CoreHours   Number `json:"core_hours"`
 	Late        Number `json:"late_ms"`
 	VeryLate    Number `json:"very_late"`
@@ -60,7 +61,7 @@ func effortOf(strains []history.Strain, machines int) Effort {
 		sum.Real, sum.Paused, sum.CPU = sum.Real+s.Real, sum.Paused+s.Paused, sum.CPU+s.CPU
 		sum.Packets, sum.VeryLate, sum.Waited = sum.Packets+s.Packets, sum.VeryLate+s.VeryLate, sum.Waited+s.Waited
 		sum.Datagrams, sum.Lost = sum.Datagrams+s.Datagrams, sum.Lost+s.Lost
-		sum.LiveBytes = max(sum.LiveBytes, s.LiveBytes)
+		sum.LiveBytes, sum.Stolen = max(sum.LiveBytes, s.LiveBytes), sum.Stolen+s.Stolen
 		coreTime += s.Real * time.Duration(s.Cores)
 	}
 	first := strains[0]
@@ -71,6 +72,7 @@ func effortOf(strains []history.Strain, machines int) Effort {
 		Slowed:      Number((sum.Real - sum.Paused).Seconds()) / Number(len(strains)),
 		Paused:      ratio(int64(sum.Paused), int64(sum.Real)),
 		Busy:        ratio(int64(sum.CPU), int64(coreTime)),
+		Stolen:      ratio(int64(sum.Stolen), int64(coreTime)),
 		CoreHours:   Number(coreTime.Hours()),
 		Late:        ratio(inMillis(sum.Waited), Number(sum.Packets)),
 		VeryLate:    ratio(sum.VeryLate, sum.Packets),
@@ -152,7 +154,7 @@ func (r *Report) starvedStages() string {
 
 func effortTable(title string, efforts []Effort, name func(Effort) string) table {
 	t := table{Head: []string{
-		title, "lasted", "really", "slowed", "paused", "busy", "core-hours", "live", "packets waited", "20 ms", "lost", "",
+		title, "lasted", "really", "slowed", "paused", "busy", "stolen", "core-hours", "live", "packets waited", "20 ms", "lost", "",
 	}}
 	percent := func(decimals int, n Number) string { return fmt.Sprintf("%.*f%%", decimals, 100*n) }
 	for _, e := range efforts {
@@ -163,7 +165,8 @@ func effortTable(title string, efforts []Effort, name func(Effort) string) table
 			verdict = "not judged"
 		}
 		t.add(len(e.Starved) > 0, name(e), seconds.format(e.Seconds), seconds.format(e.RealSeconds), plain.format(e.Slowed),
-			percent(0, e.Paused), percent(0, e.Busy), fmt.Sprintf("%.2f", e.CoreHours), megabytes.format(e.LiveMB),
+			percent(0, e.Paused), percent(0, e.Busy), percent(0, e.Stolen),
+			fmt.Sprintf("%.2f", e.CoreHours), megabytes.format(e.LiveMB),
 			fmt.Sprintf("%.2f ms", e.Late), percent(2, e.VeryLate), percent(2, e.Lost), verdict)
 	}
 	return t

@@ -47,8 +47,8 @@ func (r *runner) survey(until time.Duration) {
 }
 
 // pathOf also notes, in a sample with a blackout, whether the search looked up a range that may have lost its majority.
-func (r *runner) pathOf(calls []history.Call) history.Path {
-	path := history.PathOf(calls)
+func (r *runner) pathOf(op history.Op, calls []history.Call) history.Path {
+	path := history.PathOf(calls, op.End-op.Start)
 	if r.first != nil && r.Settings.IsSample() {
 		path.Stricken = slices.ContainsFunc(calls, func(c history.Call) bool {
 			return c.Sought != 0 && !r.plan.KeepsMajority(r.first.Successors(ring.Position(c.Sought)))

@@ -71,7 +71,7 @@ func (c client) search(due time.Duration, request api.Request, probe string) his
 		})
 		return err
 	})
-	entry.Op, entry.Answer.Path = op, c.pathOf(calls)
+	entry.Op, entry.Answer.Path = op, c.pathOf(op, calls)
 	if probe == "" && c.worthTracing(entry.Op, entry.Answer.Partial, calls) {
 		entry.Answer.Calls = calls
 	}
@@ -102,7 +102,7 @@ func (c client) lookUp(due time.Duration, request api.Request, key string) histo
 		})
 		return err
 	})
-	entry.Op, entry.Answer.Path = op, c.pathOf(calls)
+	entry.Op, entry.Answer.Path = op, c.pathOf(op, calls)
 	if key == "" && c.worthTracing(entry.Op, entry.Answer.Partial, calls) {
 		entry.Answer.Calls = calls
 	}

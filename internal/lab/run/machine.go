@@ -31,6 +31,15 @@ func readCPU() (cpuTicks, bool) {
 	return t, true
 }
 
+// stolenCPU is the time for which the machine's cores have waited for their host.
+func stolenCPU() time.Duration {
+	const stolen, tick = 7, 10 * time.Millisecond // a column of /proc/stat, and its unit
+	if fields := procFields("/proc/stat", "cpu "); len(fields) > stolen {
+		return time.Duration(fields[stolen]) * tick
+	}
+	return 0
+}
+
 // procFields returns the numbers after prefix on the first line that starts with it.
 func procFields(path, prefix string) []int64 {
 	content, _ := os.ReadFile(path) // absent is as good as empty

@@ -58,6 +58,7 @@ func (r *runner) stageUpTo(at time.Duration) history.Stage {
 type effort struct {
 	real            time.Time
 	cpu, paused     time.Duration
+	stolen          time.Duration
 	late            simnet.Lateness
 	datagrams, lost int64
 	// processes has the CPU time of each peer that runs outside the lab's own.
@@ -73,7 +74,7 @@ func (e effort) cpuSince(before effort) time.Duration {
 }
 
 func (r *runner) readEffort() effort {
-	e := effort{real: slowclock.Real(), cpu: processCPU(os.Getpid()), late: r.fleet.Net.Lateness()}
+	e := effort{real: slowclock.Real(), cpu: processCPU(os.Getpid()), stolen: stolenCPU(), late: r.fleet.Net.Lateness()}
 	if r.Settings.Mode == scenario.Process {
 		e.processes = r.readProcesses()
 	}
@@ -89,7 +90,7 @@ func (s *sampler) sampleStrain(at time.Duration) {
 	late := now.late.Since(before.late)
 	strain := history.Strain{
 		At: at, Stage: s.stageUpTo(at), Machine: s.Machine, Peers: len(s.fleet.Peers), Cores: runtime.GOMAXPROCS(0),
-		Real: now.real.Sub(before.real), CPU: now.cpuSince(before), Paused: now.paused - before.paused,
+		Real: now.real.Sub(before.real), CPU: now.cpuSince(before), Paused: now.paused - before.paused, Stolen: now.stolen - before.stolen,
 		Packets: late.Packets, VeryLate: late.Very, Waited: late.Sum,
 		Datagrams: now.datagrams - before.datagrams, Lost: now.lost - before.lost, LiveBytes: liveBytes(),
 	}

@@ -38,7 +38,8 @@ type reading struct {
 	session *fleet.Session
 	status  api.Status
 	sent    int64 // by its link's meter
-	stores  bool  // it has been seen storing in this session
+	syncing time.Duration
+	stores  bool // it has been seen storing in this session
 
 	upload          history.Upload // since the reading before
 	requests, first uint64
@@ -137,7 +138,7 @@ func (s *sampler) readPeers() {
 // update takes the upload from the link's meter. The peer's own word only divides it among the kinds.
 func (r *reading) update(ctx context.Context, p *fleet.Peer) {
 	if session := p.Session(); session != r.session {
-		*r = reading{session: session, sent: r.sent}
+		*r = reading{session: session, sent: r.sent, syncing: r.syncing}
 	}
 	before := r.status.BytesSent
 	if r.session != nil && p.Awake() {
@@ -153,6 +154,10 @@ func (r *reading) update(ctx context.Context, p *fleet.Peer) {
 	r.sent, r.upload = sent, history.Upload{Peer: int32(p.Index), Search: part(search), Publish: part(publish), Repair: part(repair)}
 	r.upload.Peak = p.Host.TakePeak()
 	r.upload.Membership = uint32(int64(total) - r.upload.Total())
+	if disk, ok := p.Disk.(*fleet.MemoryDisk); ok {
+		syncing := disk.Device().Syncing()
+		r.upload.Syncing, r.syncing = max(0, syncing-r.syncing), syncing // a new disk starts from zero
+	}
 }
 
 // noteCaughtUp tells the baseline's model when peers begin to store, which no plan can foresee.

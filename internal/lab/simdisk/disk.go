@@ -14,6 +14,7 @@ import (
 type Disk struct {
 	syncDelay  atomic.Int64
 	writeDelay atomic.Int64
+	syncing    atomic.Int64
 	full       atomic.Bool
 
 	mu      sync.Mutex
@@ -53,6 +54,9 @@ func (d *Disk) SetSyncDelay(delay time.Duration) { d.syncDelay.Store(int64(delay
 
 // SetWriteDelay sets how much longer a sync takes for each value that it writes.
 func (d *Disk) SetWriteDelay(delay time.Duration) { d.writeDelay.Store(int64(delay)) }
+
+// Syncing is how long all syncs so far have taken.
+func (d *Disk) Syncing() time.Duration { return time.Duration(d.syncing.Load()) }
 
 // SetFull sets whether updates that would grow the store fail with ErrFull.
 func (d *Disk) SetFull(full bool) { d.full.Store(full) }
@@ -169,6 +173,7 @@ func (d *draft) Commit(sums store.Totals) error {
 	d.commits++
 	m, next := d.mount, d.image
 	delay := time.Duration(m.disk.syncDelay.Load() + d.written*m.disk.writeDelay.Load())
+	m.disk.syncing.Add(int64(delay))
 	time.Sleep(delay / 2)
 	if err := m.ifPowered(func() { m.disk.durable = &next }); err != nil {
 		return err

@@ -29,18 +29,19 @@ func (s stamp) append(packets []byte) []byte {
 	return packets
 }
 
-// label is five numbers of four bytes. Its times are in microseconds.
+// label is six numbers of four bytes. Its times are in microseconds.
 type label struct {
 	sender, receiver uint32
 	delay            uint32 // that the sender's link adds
+	sending          uint32 // the part of that which bytes cause
 	sent             uint32 // on the sender's clock
 	length           uint32
 }
 
-const labelBytes = 20
+const labelBytes = 24
 
 func appendPacket(datagram []byte, l label, payload []byte) []byte {
-	for _, field := range [...]uint32{l.sender, l.receiver, l.delay, l.sent, uint32(len(payload))} {
+	for _, field := range [...]uint32{l.sender, l.receiver, l.delay, l.sending, l.sent, uint32(len(payload))} {
 		datagram = binary.BigEndian.AppendUint32(datagram, field)
 	}
 	return append(datagram, payload...)
@@ -59,7 +60,7 @@ func eachPacket(datagram []byte, visit func(l label, payload []byte, delay time.
 	s, _ := stampOf(datagram)
 	for len(datagram) >= labelBytes+stampBytes {
 		field := func(at int) uint32 { return binary.BigEndian.Uint32(datagram[at:]) }
-		l := label{field(0), field(4), field(8), field(12), field(16)}
+		l := label{field(0), field(4), field(8), field(12), field(16), field(20)}
 		if datagram = datagram[labelBytes:]; uint64(l.length) > uint64(len(datagram)-stampBytes) {
 			return
 		}

@@ -42,6 +42,7 @@ type Conn struct {
 type packet struct {
 	at       time.Duration
 	late     time.Duration // its wait in a socket
+	sending  time.Duration // its time on two links and in their queues
 	order    uint64        // keeps packets that arrive together in order
 	admitted bool
 	from     netip.AddrPort
@@ -116,6 +117,7 @@ func (c *Conn) ReadFromUDPAddrPort(buf []byte) (int, netip.AddrPort, error) {
 		}
 		if ok {
 			h.late.add(p.late, max(0, c.wokenAt-max(p.at, c.awakeAt)))
+			h.sending = p.sending
 			return copy(buf, p.payload), p.from, nil
 		}
 		c.wakeBy(c.deadline, now)

@@ -10,7 +10,7 @@ func (c *Conn) WriteAs(source netip.AddrPort, payload []byte, to netip.AddrPort)
 		return
 	}
 	dest, open := h.net.route(h.addr, unmap(to))
-	if delays, copies := h.depart(len(payload), unmap(to), open); copies > 0 && dest != nil {
-		dest.receive(payload, unmap(source), delays[0])
+	if transits, copies := h.depart(len(payload), unmap(to), open); copies > 0 && dest != nil {
+		dest.receive(payload, unmap(source), transits[0])
 	}
 }

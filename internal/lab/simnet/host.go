@@ -43,6 +43,7 @@ type Host struct {
 	received int64
 	drops    Drops
 	late     Lateness
+	sending  time.Duration // of the last packet read
 }
 
 // Addr is the address at which other hosts reach this one.
@@ -119,35 +120,45 @@ func (h *Host) Backlog() time.Duration {
 	return max(0, h.up.freeAt-h.net.now())
 }
 
+// LastSending is how long the last packet that was read spent on its sender's uplink and on this downlink, or in their queues.
+func (h *Host) LastSending() time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.sending
+}
+
+// transit is a packet's time on its sender's link. Sending is the part of the delay that its bytes and those before them cause.
+type transit struct{ delay, sending time.Duration }
+
 // send passes a payload through the host's uplink and on to its destination.
 func (h *Host) send(payload []byte, to netip.AddrPort) {
 	dest, open := h.net.route(h.addr, to)
-	delays, copies := h.depart(len(payload), to, open)
-	for _, delay := range delays[:copies] {
+	transits, copies := h.depart(len(payload), to, open)
+	for _, way := range transits[:copies] {
 		if t := h.net.trunks; t != nil {
-			t.send(payload, h.addr, to, delay)
+			t.send(payload, h.addr, to, way)
 		} else if dest != nil {
-			dest.receive(payload, h.addr, delay)
+			dest.receive(payload, h.addr, way)
 		}
 	}
 }
 
 // depart decides how many copies of a packet get out, and how long each takes
 // to cross the uplink.
-func (h *Host) depart(size int, to netip.AddrPort, open bool) (delays [2]time.Duration, copies int) {
+func (h *Host) depart(size int, to netip.AddrPort, open bool) (transits [2]transit, copies int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now, link := h.net.now(), &h.link
 	h.meter.add(now, int64(size+HeaderBytes))
 	if size+HeaderBytes > MTU {
 		h.drops.Oversize++
-		return delays, 0
+		return transits, 0
 	}
 	occupies := wireTime(size, link.UpBitsPerSecond)
 	start, ok := h.up.book(now, occupies, link.queue())
 	if !ok {
 		h.drops.QueueFull++
-		return delays, 0
+		return transits, 0
 	}
 	if link.NAT {
 		h.openNAT(now, to)
@@ -155,20 +166,21 @@ func (h *Host) depart(size int, to netip.AddrPort, open bool) (delays [2]time.Du
 	switch {
 	case !open:
 		h.drops.Cut++
-		return delays, 0
+		return transits, 0
 	case h.chance(link.Loss):
 		h.drops.Lost++
-		return delays, 0
+		return transits, 0
 	}
-	delays[0] = start - now + occupies + link.Delay
+	sending := start - now + occupies
+	transits[0] = transit{sending + link.Delay, sending}
 	if h.chance(link.Reorder) {
-		delays[0] += time.Duration(h.rng.Int64N(int64(maxReorder)))
+		transits[0].delay += time.Duration(h.rng.Int64N(int64(maxReorder)))
 	}
 	if !h.chance(link.Duplicate) {
-		return delays, 1
+		return transits, 1
 	}
-	delays[1] = delays[0] + time.Duration(h.rng.Int64N(int64(maxReorder)))
-	return delays, 2
+	transits[1] = transit{transits[0].delay + time.Duration(h.rng.Int64N(int64(maxReorder))), sending}
+	return transits, 2
 }
 
 func (h *Host) chance(p float64) bool { return p > 0 && h.rng.Float64() < p }
@@ -186,8 +198,8 @@ func (h *Host) openNAT(now time.Duration, to netip.AddrPort) {
 	h.sentTo[to] = now
 }
 
-// receive takes a packet that will leave the sender's link after the given delay.
-func (h *Host) receive(payload []byte, from netip.AddrPort, delay time.Duration) {
+// receive takes a packet that is still on its sender's link.
+func (h *Host) receive(payload []byte, from netip.AddrPort, way transit) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.conn == nil {
@@ -197,8 +209,8 @@ func (h *Host) receive(payload []byte, from netip.AddrPort, delay time.Duration)
 	if h.state == Asleep {
 		h.conn.discardUntil(now)
 	}
-	at := now + delay + h.link.Delay + wireTime(len(payload), h.link.DownBitsPerSecond)
-	p := packet{at: at, from: from, payload: slices.Clone(payload)}
+	down := wireTime(len(payload), h.link.DownBitsPerSecond)
+	p := packet{at: now + way.delay + h.link.Delay + down, sending: way.sending + down, from: from, payload: slices.Clone(payload)}
 	if t := h.net.trunks; t != nil {
 		p.late = time.Duration(t.backlog.Load())
 		h.late.Sum += p.late // at once, since a slowed clock is steered by it
@@ -221,5 +233,6 @@ func (h *Host) admit(p *packet) (time.Duration, bool) {
 		return 0, false
 	}
 	h.received += int64(len(p.payload) + HeaderBytes)
+	p.sending += at - p.at
 	return at, true
 }

@@ -110,14 +110,15 @@ func (t *trunks) trunkOf(host int) int { return host / t.machines() % len(t.sock
 
 // send drops a packet for an address that no host has, so nothing goes beyond the run's machines.
 // The receiver holds a packet once for both links, which halves the timers and needs no common clock.
-func (t *trunks) send(payload []byte, from, to netip.AddrPort, delay time.Duration) {
+func (t *trunks) send(payload []byte, from, to netip.AddrPort, way transit) {
 	sender, receiver := HostNumber(from), HostNumber(to)
 	if receiver < 0 || receiver >= t.Hosts {
 		return
 	}
-	l := label{sender: uint32(sender), receiver: uint32(receiver), delay: micros(delay), sent: micros(t.net.now())}
+	l := label{sender: uint32(sender), receiver: uint32(receiver), sent: micros(t.net.now())}
+	l.delay, l.sending = micros(way.delay), micros(way.sending)
 	machine := t.Deal.MachineOf(receiver)
-	if delay > bundleWait {
+	if way.delay > bundleWait {
 		t.join(machine, l, payload)
 		return
 	}
@@ -147,7 +148,7 @@ func (t *trunks) deliver(datagram []byte, _ netip.AddrPort) {
 		// The sender may be on another machine, which knows nothing of our cuts.
 		from := PrivateAddr(int(l.sender))
 		if h, open := t.net.route(from, PrivateAddr(int(l.receiver))); open && h != nil {
-			h.receive(payload, from, delay)
+			h.receive(payload, from, transit{delay, time.Duration(l.sending) * time.Microsecond})
 		}
 	})
 }
