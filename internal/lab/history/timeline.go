@@ -34,14 +34,16 @@ const (
 type Timeline struct {
 	// Routed and Paged are when the first lookup and the first read were answered, or zero.
 	Routed, Paged time.Duration
-	// Spent adds up to the whole.
-	Spent [NumUses]time.Duration
+	// Spent is by Use, and adds up to the whole.
+	Spent []time.Duration
 	// Silent has the peers that it waited for in its longest Silence.
 	Silent []int32
 }
 
-// timelineOf follows the critical path back from the end: each call is taken to have waited for the last answer before it.
+// timelineOf follows the critical path back from the end.
+// Each call is taken to have waited for the last answer before it.
 func timelineOf(calls []Call, took time.Duration) (t Timeline) {
+	t.Spent = make([]time.Duration, NumUses)
 	var path []Call
 	var longest time.Duration
 	for until := took; until > 0; {

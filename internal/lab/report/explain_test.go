@@ -1,6 +1,7 @@
 package report
 
 import (
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -10,8 +11,13 @@ import (
 
 func mustExplain(t *testing.T, record *history.Record, wants ...string) {
 	t.Helper()
+	mustWrite(t, New(record).WriteExplanation, wants...)
+}
+
+func mustWrite(t *testing.T, write func(io.Writer) error, wants ...string) {
+	t.Helper()
 	var text strings.Builder
-	if err := New(record).WriteExplanation(&text); err != nil {
+	if err := write(&text); err != nil {
 		t.Fatal(err)
 	}
 	for _, want := range wants {

@@ -154,7 +154,8 @@ func (r *Report) starvedStages() string {
 
 func effortTable(title string, efforts []Effort, name func(Effort) string) table {
 	t := table{Head: []string{
-		title, "lasted", "really", "slowed", "paused", "busy", "stolen", "core-hours", "live", "packets waited", "20 ms", "lost", "",
+		title, "lasted", "really", "slowed", "paused", "busy", "stolen", "core-hours", "live",
+		"packets waited", "20 ms", "lost", "",
 	}}
 	percent := func(decimals int, n Number) string { return fmt.Sprintf("%.*f%%", decimals, 100*n) }
 	for _, e := range efforts {

@@ -50,7 +50,8 @@ func (r *Report) searchGroups() []searchGroup {
 	}
 	slices.SortStableFunc(all, func(a, b *check.Outcome) int { return cmp.Compare(a.Wait, b.Wait) })
 	groups := []searchGroup{{"all", all}}
-	for _, key := range []func(*check.Outcome) string{func(out *check.Outcome) string { return string(out.Class) }, r.period} {
+	class := func(out *check.Outcome) string { return string(out.Class) }
+	for _, key := range []func(*check.Outcome) string{class, r.period} {
 		parts := groupBy(all, key)
 		for _, name := range slices.Sorted(maps.Keys(parts)) {
 			groups = append(groups, searchGroup{name, parts[name]})
@@ -130,12 +131,12 @@ func useTable(groups []searchGroup) table {
 
 // lastTable puts each of a group's slowest under the use on which it lost most against the quickest 90% of all.
 func (r *Report) lastTable(groups []searchGroup) table {
-	t := table{Head: []string{"The slowest 1%, by their worst use", "count", "reader's delay", "flagged", "the silent peers were"}}
+	t := table{Head: []string{"The slowest 1%, by worst use", "count", "reader's delay", "flagged", "silent peers"}}
 	usual, tracer := meanUses(groups[0].between(0, 900)), r.newTracer()
 	for _, g := range groups {
 		last := g.between(990, 1000)
 		byUse := groupBy(last, func(out *check.Outcome) (worst int) {
-			spent := &out.Path.Timeline.Spent
+			spent := out.Path.Timeline.Spent
 			for use := range spent {
 				if spent[use]-usual[use] > spent[worst]-usual[worst] {
 					worst = use
@@ -181,13 +182,18 @@ func (r *Report) peerTimeTable() table {
 		for _, sent := range sample.Peers {
 			if sample.At > 0 && sample.At <= r.Run.Duration && !napping(int(sent.Peer), sample.At-sample.Span/2) {
 				u := peers[sent.Peer]
-				peers[sent.Peer] = usage{u.bytes + Number(sent.Total()), u.syncing + Number(sent.Syncing.Seconds()), u.span + Number(sample.Span.Seconds())}
+				u.bytes += Number(sent.Total())
+				u.syncing += Number(sent.Syncing.Seconds())
+				u.span += Number(sample.Span.Seconds())
+				peers[sent.Peer] = u
 			}
 		}
 	}
 	t := table{Head: []string{"Peers' time", "count", "mean", "median", "90th", "99th", "99.9th", "most"}}
 	for _, role := range []string{"members", "clients"} {
-		chosen := peersWhere(r.record, func(m history.Member) bool { return !isHostile(m) && m.ClientOnly == (role == "clients") })
+		chosen := peersWhere(r.record, func(m history.Member) bool {
+			return !isHostile(m) && m.ClientOnly == (role == "clients")
+		})
 		add := func(name string, unit Unit, of func(usage) Number) {
 			var all []Number
 			for peer, u := range peers {

@@ -90,7 +90,8 @@ func (s *sampler) sampleStrain(at time.Duration) {
 	late := now.late.Since(before.late)
 	strain := history.Strain{
 		At: at, Stage: s.stageUpTo(at), Machine: s.Machine, Peers: len(s.fleet.Peers), Cores: runtime.GOMAXPROCS(0),
-		Real: now.real.Sub(before.real), CPU: now.cpuSince(before), Paused: now.paused - before.paused, Stolen: now.stolen - before.stolen,
+		Real: now.real.Sub(before.real), CPU: now.cpuSince(before), Paused: now.paused - before.paused,
+		Stolen:  now.stolen - before.stolen,
 		Packets: late.Packets, VeryLate: late.Very, Waited: late.Sum,
 		Datagrams: now.datagrams - before.datagrams, Lost: now.lost - before.lost, LiveBytes: liveBytes(),
 	}

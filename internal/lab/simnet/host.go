@@ -120,14 +120,14 @@ func (h *Host) Backlog() time.Duration {
 	return max(0, h.up.freeAt-h.net.now())
 }
 
-// LastSending is how long the last packet that was read spent on its sender's uplink and on this downlink, or in their queues.
+// LastSending is how long the last packet that was read spent on two links and in their queues, delays aside.
 func (h *Host) LastSending() time.Duration {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.sending
 }
 
-// transit is a packet's time on its sender's link. Sending is the part of the delay that its bytes and those before them cause.
+// transit is a packet's time on its sender's link. Sending is the part of the delay that bytes cause.
 type transit struct{ delay, sending time.Duration }
 
 // send passes a payload through the host's uplink and on to its destination.
@@ -210,7 +210,8 @@ func (h *Host) receive(payload []byte, from netip.AddrPort, way transit) {
 		h.conn.discardUntil(now)
 	}
 	down := wireTime(len(payload), h.link.DownBitsPerSecond)
-	p := packet{at: now + way.delay + h.link.Delay + down, sending: way.sending + down, from: from, payload: slices.Clone(payload)}
+	at := now + way.delay + h.link.Delay + down
+	p := packet{at: at, sending: way.sending + down, from: from, payload: slices.Clone(payload)}
 	if t := h.net.trunks; t != nil {
 		p.late = time.Duration(t.backlog.Load())
 		h.late.Sum += p.late // at once, since a slowed clock is steered by it

@@ -107,6 +107,9 @@ func TestBandwidthAndBoundedQueue(t *testing.T) {
 			if got, last := drain(b); len(got) != 21 || last != 210*ms {
 				t.Errorf("%+v: %d packets, the last after %v", links, len(got), last)
 			}
+			if sending := b.Host().LastSending(); sending != 210*ms {
+				t.Errorf("%+v: the last was being sent for %v", links, sending)
+			}
 			send(a, b, 1, MTU-HeaderBytes+1)
 			expect(t, b, 0, "oversize")
 		})
