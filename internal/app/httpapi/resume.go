@@ -24,7 +24,7 @@ func resumed(ctx context.Context, peer api.Peer, request api.Request) iter.Seq2[
 			away = false
 			if s.stream++; s.opened {
 				request.Resume = new(s.since)
-				s.noteFirst()
+				s.resume()
 			}
 			for event, err := range peer.Watch(ctx, request) {
 				if away = errors.Is(err, ErrUnreachable); away && s.broken {
@@ -85,10 +85,11 @@ type givenPost struct {
 
 // splice makes one stream of several in a row.
 type splice struct {
-	// given are the posts that were given, of those after since.
+	// given are the posts that were given, of those that the present stream or the next may repeat.
 	given map[string]givenPost
 	since time.Time
-	// first is the oldest post that was given of the date since. A resumed stream goes back to that date's start, and so beyond it.
+	// first is where the last stream's care ended, and nothing below it is passed on. A resumed stream goes back to the
+	// start of that date, and so beyond it.
 	first posting.ID
 	// stream numbers the present one.
 	stream int
@@ -96,7 +97,9 @@ type splice struct {
 	opened, broken bool
 }
 
-func (s *splice) noteFirst() {
+// resume notes where the next stream takes over.
+func (s *splice) resume() {
+	maps.DeleteFunc(s.given, func(_ string, post givenPost) bool { return post.at.Before(s.since) })
 	var tied []posting.ID
 	for encoded, post := range s.given {
 		if id, err := posting.ParseID(encoded); err == nil && post.at.Equal(s.since) {
@@ -105,6 +108,8 @@ func (s *splice) noteFirst() {
 	}
 	if len(tied) > 0 {
 		s.first = slices.MinFunc(tied, posting.ID.Compare)
+	} else if start := posting.FirstAt(posting.OrderAt(s.since)); s.first.Compare(start) < 0 {
+		s.first = start
 	}
 }
 
@@ -127,7 +132,7 @@ func (s *splice) missing(since time.Time) (ids []string) {
 func (s *splice) pass(event api.Event) (_ api.Event, news bool) {
 	switch event.Kind {
 	case api.EventPost, api.EventEdited:
-		if event.Post.Time.Before(s.since) || s.isBeforeFirst(event.Post.ID) {
+		if s.isBeforeFirst(event.Post.ID) {
 			return event, false
 		}
 		post, given := s.given[event.Post.ID]
@@ -141,18 +146,19 @@ func (s *splice) pass(event api.Event) (_ api.Event, news bool) {
 		post.edited, post.deleted = event.Post.Edited, false
 		s.given[event.Post.ID] = post
 	case api.EventDeleted:
-		if post, given := s.given[event.ID]; given {
+		if post, given := s.given[event.ID]; post.deleted || s.isBeforeFirst(event.ID) {
+			return event, false
+		} else if given {
 			post.deleted = true
 			s.given[event.ID] = post
-		} else if s.isBeforeFirst(event.ID) {
-			return event, false
 		}
 	case api.EventCurrent:
 		if event.Since.Before(s.since) {
 			event.Since = s.since
 		}
 		s.since, s.opened, s.broken = event.Since, true, false
-		maps.DeleteFunc(s.given, func(_ string, post givenPost) bool { return post.at.Before(s.since) })
+		// A stream still gives what it finds below since. It repeats none of its own posts, but may an earlier stream's.
+		maps.DeleteFunc(s.given, func(_ string, p givenPost) bool { return p.stream == s.stream && p.at.Before(s.since) })
 	case "":
 		return event, false
 	}

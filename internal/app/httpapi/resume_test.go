@@ -114,3 +114,31 @@ func TestAResumedStreamGivesNoOlderPostOfItsFirstDate(t *testing.T) {
 		t.Errorf("it gave %q, want %q", got, want)
 	}
 }
+
+// A busy stream lets dates go, and still gives the posts that it then finds there.
+func TestAStreamPassesOnWhatItFindsBelowItsSince(t *testing.T) {
+	at := func(second int) time.Time { return time.Date(2020, 1, 1, 0, 0, second, 0, time.UTC) }
+	post := func(second int) api.Event {
+		id := posting.FirstAt(posting.OrderAt(at(second))).String()
+		return api.Event{Kind: api.EventPost, Post: api.Post{ID: id, Time: at(second), Text: fmt.Sprint("post", second)}}
+	}
+	edited := func(second int) api.Event {
+		e := post(second)
+		e.Kind, e.Post.Edited, e.Post.Text = api.EventEdited, at(59), fmt.Sprint("edit", second)
+		return e
+	}
+	deleted := func(second int) api.Event { return api.Event{Kind: api.EventDeleted, ID: post(second).Post.ID} }
+	since := func(second int) api.Event { return api.Event{Kind: api.EventCurrent, Since: at(second)} }
+	for want, streams := range map[string][][]api.Event{
+		"post5 post3 event: deleted": {{post(5), since(1), since(4), post(3), deleted(3)}},
+		"post3 edit3":                {{post(3), since(1), since(4), edited(3)}},
+		"post2 post5 post3":          {{post(2), post(5), since(1)}, {post(5), since(4), post(2), post(3)}},
+		"post5":                      {{post(5), since(4)}, {post(3), post(5), since(4), deleted(3)}},
+		"post5 event: deleted":       {{post(5), since(4), deleted(5)}, {post(5), since(4), deleted(5)}},
+	} {
+		sent := followFor(t, &restartingPeer{streams: streams}, time.Minute)
+		if got := strings.Join(regexp.MustCompile(`(post|edit)\d+|event: deleted`).FindAllString(sent, -1), " "); got != want {
+			t.Errorf("it gave %q, want %q", got, want)
+		}
+	}
+}
