@@ -30,6 +30,12 @@ func (r *Reader) People(ctx context.Context, request api.Request, me Me) (answer
 	if s.at, err = parsePeopleCursor(request.Cursor, s.lists); err != nil {
 		return answer, err
 	}
+	if request.Cursor != "" {
+		// Earlier lists have given up to maxRanked people, too many to read past. The search by key finds any they lacked.
+		for i, list := range s.lists {
+			s.lists[i].Matcher = list.Rest()
+		}
+	}
 	within, cancel := r.inTime(ctx, shallowDeadline)
 	began := s.at
 	_, _ = me.follows(anyAge) // a list that has never been read is read beside the names
@@ -46,6 +52,9 @@ func (r *Reader) People(ctx context.Context, request api.Request, me Me) (answer
 	shown = slices.DeleteFunc(shown, func(p *posting.Record) bool { _, ok := rankIn(s.lists, p); return !ok })
 	if s.unsure || !all {
 		shown, more = s.stayAt(began, shown), true
+	}
+	if request.Cursor == "" { // a later list may have given an exact username that its own has yet to get
+		slices.SortStableFunc(shown, func(a, b *posting.Record) int { return prefer(s.isExact(a), s.isExact(b)) })
 	}
 	s.at = s.at.giving(shown, s.muted)
 	answer.Results, answer.Shards = r.profilesOf(shown), s.accounts
@@ -169,10 +178,16 @@ func (s *peopleSearch) fill(ctx context.Context) (more bool) {
 	return false
 }
 
+// isOnPage reports whether a person is on this page or muted on it, from whatever list and under whatever name.
+func (s *peopleSearch) isOnPage(p *posting.Record) bool {
+	isSame := func(other *posting.Record) bool { return other.ID == p.ID }
+	return slices.ContainsFunc(s.page, isSame) || slices.ContainsFunc(s.muted, isSame)
+}
+
 // add reports false if the page has no room.
 func (s *peopleSearch) add(p *posting.Record) bool {
 	switch {
-	case slices.ContainsFunc(s.page, func(earlier *posting.Record) bool { return earlier.ID == p.ID }): // under another name
+	case s.isOnPage(p):
 	case len(s.page) == s.limit:
 		return false
 	case s.me.Hides(p.Author):
@@ -201,7 +216,9 @@ func (s *peopleSearch) promote(ctx context.Context) bool {
 		got := s.first[at+i]()
 		first = append(first, got)
 		for _, p := range got.people {
-			listed[p.ID] = p.Record
+			if !s.isOnPage(p.Record) {
+				listed[p.ID] = p.Record
+			}
 		}
 	}
 	s.weighNamesakes(ctx, group, first, listed)
@@ -234,7 +251,8 @@ func (s *peopleSearch) familiarIn(group []shard.List, listed map[posting.ID]*pos
 	var people []person
 	consider := func(p *posting.Record) {
 		_, known := s.familiar[p.Author]
-		if _, inCircle := s.closeness[p.Author]; (known || inCircle) && !s.me.Hides(p.Author) && !s.at.gave(p.Author) {
+		_, inCircle := s.closeness[p.Author]
+		if (known || inCircle) && !s.me.Hides(p.Author) && !s.at.gave(p.Author) && !s.isOnPage(p) {
 			if rank, ok := rankIn(group, p); ok {
 				people = append(people, person{p, rank})
 			}
@@ -283,6 +301,11 @@ func (s *peopleSearch) unmistakable(shown []*posting.Record) []posting.Key {
 		return []posting.Key{shown[0].Author}
 	}
 	return nil
+}
+
+// isExact reports whether a username is the query, in any of its spellings.
+func (s *peopleSearch) isExact(p *posting.Record) bool {
+	return slices.ContainsFunc(s.lists, func(list shard.List) bool { return !list.Ranks() && list.Match(p) })
 }
 
 func rankIn(lists []shard.List, p *posting.Record) (shard.Rank, bool) {

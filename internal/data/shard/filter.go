@@ -20,11 +20,11 @@ const (
 	Query
 	// Named matches the profiles with this folded username.
 	Named
-	// Extending matches the other profiles whose usernames start with a search for people that has punctuation.
+	// Extending matches the profiles whose usernames start with a search for people that has punctuation, and go on.
 	Extending
-	// Resembling matches the rest that have its plain form in a name, from the start of a word on.
+	// Resembling matches those that have its plain form in a name, from the start of a word on.
 	Resembling
-	// Scattered matches the rest that have each of its words so.
+	// Scattered matches those that have each of its words so.
 	Scattered
 	// Feed matches every post but set records.
 	Feed
@@ -41,6 +41,8 @@ type Filter struct {
 	Among Among `cbor:"3,keyasint,omitzero"`
 	// Past, if set, leaves out the people up to this rank.
 	Past Rank `cbor:"4,keyasint,omitzero"`
+	// OnlyRest leaves out the people whom the same text matches in an earlier mode.
+	OnlyRest bool `cbor:"5,keyasint,omitzero"`
 }
 
 // IsPlain reports whether the filter is the query for a shard's own word or hashtag, and nothing else.

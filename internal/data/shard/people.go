@@ -49,7 +49,8 @@ func profileTerms(r *posting.Record) []Term {
 	return terms
 }
 
-// List is one of those that a search for people reads in turn. A profile is in at most one for each spelling.
+// List is one of those that a search for people reads in turn. A profile is in each that it fits, since a rename
+// reaches their shards at different times.
 type List struct {
 	Term
 	*Matcher
@@ -132,10 +133,17 @@ func (m *Matcher) After(past Rank) *Matcher {
 	return &after
 }
 
-// ByKey returns a matcher for the same people that does not rank them.
+// Rest returns a matcher that leaves out the people who fit an earlier list of its spelling.
+func (m *Matcher) Rest() *Matcher {
+	rest := *m
+	rest.OnlyRest = m.Ranks()
+	return &rest
+}
+
+// ByKey returns a matcher for all the people of a list that does not rank them.
 func (m *Matcher) ByKey() *Matcher {
 	byKey := *m
-	if m.Ranks() {
+	if byKey.OnlyRest = false; m.Ranks() {
 		byKey.Mode |= unranked
 	}
 	return &byKey
@@ -149,15 +157,19 @@ func (m *Matcher) Rank(r *posting.Record) (Rank, bool) {
 	if m.Mode == Named {
 		return Rank{Distance: 1, ID: r.ID}, r.Name == m.Text
 	}
-	mode, distance := place(m.name, r)
+	mode, names := m.Mode&^unranked, []text.Name{text.ReadName(r.Name), text.ReadName(r.DisplayName)}
+	distance, fits := place(mode, m.name, r, names)
+	for earlier := Named; fits && m.OnlyRest && earlier < mode; earlier++ {
+		_, fitsEarlier := place(earlier, m.name, r, names)
+		fits = !fitsEarlier
+	}
 	rank := Rank{Distance: uint8(min(distance, math.MaxUint8)), ID: r.ID}
-	return rank, mode == m.Mode&^unranked && m.Past.Compare(rank) < 0
+	return rank, fits && m.Past.Compare(rank) < 0
 }
 
-// place returns the first list that a profile matches in, or Everything. Each test implies that
+// place reports whether a profile with some names fits the list of a mode. Each test implies that
 // the profile has that list's shard among its terms, so its next version is sure to be sent there.
-func place(q text.NameQuery, r *posting.Record) (_ Mode, distance int) {
-	names := []text.Name{text.ReadName(r.Name), text.ReadName(r.DisplayName)}
+func place(mode Mode, q text.NameQuery, r *posting.Record, names []text.Name) (distance int, fits bool) {
 	// Of two names that are as near, a username comes first.
 	nearest := func(fits func(text.Name) bool) (distance int, ok bool) {
 		for i, name := range names {
@@ -168,23 +180,22 @@ func place(q text.NameQuery, r *posting.Record) (_ Mode, distance int) {
 		}
 		return distance, ok
 	}
-	if r.Name == q.Username {
-		return Named, 1
-	}
-	if isPunctuated(q) && strings.HasPrefix(r.Name, q.Username) {
-		return Extending, 1 + 2*utf8.RuneCountInString(r.Name[len(q.Username):])
-	}
-	if r.UsernameOnly {
-		if names = names[:1]; q.Plain == "" || r.Name == q.Plain || !strings.HasPrefix(r.Name, q.Plain) {
-			return Everything, 0
+	lacks := func(word string) bool { return !names[0].Has(word) && !names[1].Has(word) }
+	switch {
+	case mode == Named:
+		return 1, r.Name == q.Username
+	case mode == Extending:
+		rest, ok := strings.CutPrefix(r.Name, q.Username)
+		return 1 + 2*utf8.RuneCountInString(rest), ok && rest != "" && isPunctuated(q)
+	case q.Plain == "":
+	case r.UsernameOnly:
+		if names = names[:1]; mode == Resembling && r.Name != q.Plain && strings.HasPrefix(r.Name, q.Plain) {
+			return nearest(func(name text.Name) bool { return name.Has(q.Plain) })
 		}
+	case mode == Resembling:
+		return nearest(func(name text.Name) bool { return name.Has(q.Plain) })
+	case mode == Scattered && len(q.Words) > 1 && !slices.ContainsFunc(q.Words, lacks):
+		return nearest(func(name text.Name) bool { return slices.ContainsFunc(q.Words, name.Has) })
 	}
-	if distance, ok := nearest(func(name text.Name) bool { return q.Plain != "" && name.Has(q.Plain) }); ok {
-		return Resembling, distance
-	}
-	if len(q.Words) < 2 || slices.ContainsFunc(q.Words, func(word string) bool { return !names[0].Has(word) && !names[1].Has(word) }) {
-		return Everything, 0
-	}
-	distance, _ = nearest(func(name text.Name) bool { return slices.ContainsFunc(q.Words, name.Has) })
-	return Scattered, distance
+	return 0, false
 }

@@ -1,13 +1,14 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
-// listOf returns the mode of the one list in which a query finds a profile, or Everything.
+// listOf returns the mode of the first list in which a query finds a profile, or Everything.
 func listOf(t *testing.T, profile *posting.Record, query string) (mode Mode) {
 	t.Helper()
 	lists, _ := PeopleLists(query)
@@ -19,10 +20,13 @@ func listOf(t *testing.T, profile *posting.Record, query string) (mode Mode) {
 			continue
 		}
 		// Or else the profile's next version would not be sent there.
-		if mode != Everything || !slices.Contains(TermsOf(profile), list.Term) {
-			t.Errorf("%q finds %q (%q) in two lists, or in %q, which is not its own", query, profile.Username, profile.DisplayName, list.Name)
+		if !slices.Contains(TermsOf(profile), list.Term) {
+			t.Errorf("%q finds %q (%q) in %q, which is not its own", query, profile.Username, profile.DisplayName, list.Name)
 		}
-		mode = list.Mode
+		if must(list.Rest().Compile()).Match(profile) != (mode == Everything) {
+			t.Errorf("%q: %q (%q) is among the rest of two lists, or of none", query, profile.Username, profile.DisplayName)
+		}
+		mode = cmp.Or(mode, list.Mode)
 	}
 	return mode
 }

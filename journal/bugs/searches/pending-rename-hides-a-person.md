@@ -1,12 +1,20 @@
 # A pending rename hid a person from a query that fits both names
 
-**Open. Found by** a model-run check of processes under faults.
+Fixed. **Found by** a model-run check of processes under faults.
 
-**How it showed.** While a rename from `smithy` to `smith` was pending, whole answers for `smith` had neither name. `TestKnownBugAPendingRenameHidesAPersonFromAQueryThatFitsBothNames` shows it.
+**How it showed.** While a rename from `smithy` to `smith` was pending, whole answers for `smith` had neither name. So it was with `Smith, John` and `John Smith`.
 
-**Cause.** A profile is in only the first of a query's lists that it fits, so that no page repeats it. The prefix's shard had the new version, and so left the person to the list of exact usernames, whose shard did not have it yet.
+**Cause.** A profile was in only the first of a query's lists that it fits, so that no page repeats it. The prefix's shard had the new version, and so left the person to the list of exact usernames, whose shard did not have it yet.
 
-**Tried.** The writer took a rename to its exact username first, and to the other names only then. That passed this test, at the price of a round trip.
-But a stuck username then held back every other name, and `TestAPeerThatHasSeenAPendingRenameFindsThePersonUnderTheNewName` failed. It also left the same gap between the other lists. We took it out.
+**Fix.** A profile is in every list that it fits. The reader already dropped repeats, for other spellings. A first page has fewer repeats than results, so they fit the stretch that it reads anyway. It then puts exact usernames first.
 
-**Next.** Let a later list show a profile that belongs to an earlier one, and have the reader drop it only if that list has shown it.
+A later page could meet 200 repeats, which is several round trips. So it still asks for only the rest of each list. Every search of several pages ends by key, and that part reads the lists whole.
+
+| Not chosen | Why |
+|---|---|
+| The writer takes a rename to its exact username first | Built, and taken out. It cost a round trip, and a stuck username held back every other name, which failed `TestAPeerThatHasSeenAPendingRenameFindsThePersonUnderTheNewName`. It also left the gap between the other lists. |
+| A later list ranks the repeats last | Not built. The person would drop from the top of the first page to the last page. |
+
+**Cost.** A first page gets its exact usernames twice, and for a query of several words its matches in that order twice too.
+
+**Test.** `TestAPendingRenameHidesNobodyFromAQueryThatFitsBothNames`.
