@@ -127,10 +127,25 @@ const plain = (name) =>
     .tokens.map(({ text }) => text.replace(/[_.,']/g, ""))
     .join("");
 
+const initials = [..."ㄱㄲㄴㄷㄸㄹㅁㅂㅃㅅㅆㅇㅈㅉㅊㅋㅌㅍㅎ"];
+const vowels = "ㅏ ㅐ ㅑ ㅒ ㅓ ㅔ ㅕ ㅖ ㅗ ㅗㅏ ㅗㅐ ㅗㅣ ㅛ ㅜ ㅜㅓ ㅜㅔ ㅜㅣ ㅠ ㅡ ㅡㅣ ㅣ".split(" ");
+const finals = " ㄱ ㄲ ㄱㅅ ㄴ ㄴㅈ ㄴㅎ ㄷ ㄹ ㄹㄱ ㄹㅁ ㄹㅂ ㄹㅅ ㄹㅌ ㄹㅍ ㄹㅎ ㅁ ㅂ ㅂㅅ ㅅ ㅆ ㅇ ㅈ ㅊ ㅋ ㅌ ㅍ ㅎ".split(" ");
+
+/**
+ * Spells out Korean syllables, since a query may end in half of one.
+ * @type {(name: string) => string}
+ */
+const keystrokes = (name) =>
+  name.replace(/[가-힣]/g, (syllable) => {
+    const n = syllable.charCodeAt(0) - "가".charCodeAt(0);
+    const open = Math.floor(n / finals.length);
+    return initials[Math.floor(open / vowels.length)] + vowels[open % vowels.length] + finals[n % finals.length];
+  });
+
 /** @type {(query: string, profile: {key: string, username: string, display_name: string}) => boolean} */
 export function mayBeNamed(query, { key, username, display_name }) {
   const bare = query.toLowerCase().replace(/^[ @[\]]+|[ @[\]]+$/g, "");
   if (/^(?:[\da-f]{64}|[\da-f]{4}(?:-[\da-f]{4}){3})$/.test(bare)) return key.startsWith(bare.replaceAll("-", ""));
-  const names = plain(`${username} ${display_name}`);
-  return query.split(/[\s\p{Cc}\u200b\p{P}]+/u).every((part) => names.includes(plain(part)));
+  const names = keystrokes(plain(`${username} ${display_name}`));
+  return query.split(/[\s\p{Cc}\u200b\p{P}]+/u).every((part) => names.includes(keystrokes(plain(part))));
 }

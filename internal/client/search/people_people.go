@@ -210,7 +210,7 @@ func (s *peopleSearch) promote(ctx context.Context) bool {
 	listed := map[posting.ID]*posting.Record{}
 	var first []*stretch
 	for i, list := range group {
-		if list.Mode == shard.Scattered {
+		if list.Mode == shard.Scattered || list.Mode == shard.Composing {
 			break // it may be slow, and a full page does not need it
 		}
 		got := s.first[at+i]()

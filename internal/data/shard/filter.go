@@ -28,8 +28,10 @@ const (
 	Scattered
 	// Feed matches every post but set records.
 	Feed
+	// Composing is Scattered for any number of words, of which the last may end in a half-typed Korean syllable.
+	Composing
 
-	// unranked, added to Extending, Resembling or Scattered, leaves the matches in their shard's order.
+	// unranked, added to a mode that ranks people, leaves the matches in their shard's order.
 	unranked Mode = 8
 )
 
@@ -66,7 +68,8 @@ func (f Filter) Compile() (*Matcher, error) {
 	switch f.Mode {
 	case Everything, Named, Feed:
 		return &Matcher{Filter: f}, nil
-	case Extending, Resembling, Scattered, Extending | unranked, Resembling | unranked, Scattered | unranked:
+	case Extending, Resembling, Scattered, Composing,
+		Extending | unranked, Resembling | unranked, Scattered | unranked, Composing | unranked:
 		name, err := text.ParseNameQuery(f.Text)
 		return &Matcher{Filter: f, name: name}, err
 	case Query:

@@ -93,13 +93,32 @@ func listsOfSpelling(query string) ([]List, error) {
 		add(Prefix(q.Plain), Resembling, query)
 	}
 	if len(q.Words) > 1 {
-		// Of words that are as long, the last is likely to be a family name, which fewer people share.
-		words := slices.Clone(q.Words)
-		slices.Reverse(words)
-		byLength := func(a, b string) int { return utf8.RuneCountInString(a) - utf8.RuneCountInString(b) }
-		add(Prefix(slices.MaxFunc(words, byLength)), Scattered, query)
+		add(Prefix(rarest(q.Words)), Scattered, query)
+	}
+	if settled := settledOf(q); settled != "" {
+		add(Prefix(settled), Composing, query)
 	}
 	return lists, nil
+}
+
+// rarest guesses that it is the longest word. Of those as long, the last is likely a family name, which fewer share.
+func rarest(words []string) string {
+	words = slices.Clone(words)
+	slices.Reverse(words)
+	return slices.MaxFunc(words, func(a, b string) int { return utf8.RuneCountInString(a) - utf8.RuneCountInString(b) })
+}
+
+// settledOf returns the part of a query under which to look while its last syllable may be half typed, if any.
+func settledOf(q text.NameQuery) string {
+	last := len(q.Words) - 1
+	if last < 0 {
+		return ""
+	}
+	start, composing := text.Settled(q.Words[last])
+	if !composing {
+		return ""
+	}
+	return rarest(append(q.Words[:last:last], start))
 }
 
 // isPunctuated says that the usernames which start with the query have a shard apart from its plain form's.
@@ -123,7 +142,7 @@ func (r Rank) Compare(other Rank) int {
 
 // Ranks reports whether the matches have another order than their shard's.
 func (m *Matcher) Ranks() bool {
-	return m.Mode == Extending || m.Mode == Resembling || m.Mode == Scattered
+	return m.Mode == Extending || m.Mode == Resembling || m.Mode == Scattered || m.Mode == Composing
 }
 
 // After returns a matcher for the matches that rank after past.
@@ -196,6 +215,11 @@ func place(mode Mode, q text.NameQuery, r *posting.Record, names []text.Name) (d
 		return nearest(func(name text.Name) bool { return name.Has(q.Plain) })
 	case mode == Scattered && len(q.Words) > 1 && !slices.ContainsFunc(q.Words, lacks):
 		return nearest(func(name text.Name) bool { return slices.ContainsFunc(q.Words, name.Has) })
+	case mode == Composing:
+		last := len(q.Words) - 1
+		if settled := settledOf(q); settled != "" && !lacks(settled) && !slices.ContainsFunc(q.Words[:last], lacks) {
+			return nearest(func(name text.Name) bool { return name.Composes(q.Words[last]) })
+		}
 	}
 	return 0, false
 }

@@ -56,6 +56,13 @@ func TestHowPeopleAreFound(t *testing.T) {
 			Resembling: {"zoe", "Zoë o'b", "obrien", "brien", "smith", "🔭"}, Scattered: {"smith zoe", "zoe s", "x1 dr"}, Everything: {"oe", "zoe q", "1"},
 		}},
 		{"taro", "山田太郎", map[Mode][]string{Resembling: {"山田 太郎", "太郎"}, Scattered: {"太郎　山田"}, Everything: {"山太"}}},
+		{"x2", "박관우", map[Mode][]string{
+			Resembling: {"박", "박관"}, Scattered: {"관우 박"}, Everything: {"박ㄴ", "박구", "박광", "바ㄱ", "박고우", "박고 우"},
+			Composing: {"박ㄱ", "박고", "박과", "박관ㅇ", "박 ㄱ", "관ㅇ", "관우 ㅂ", "관우 바", "x2 박고"},
+		}},
+		{"이지은", "삶은 달걀", map[Mode][]string{
+			Composing: {"잊", "이징", "이지으", "삶ㅇ", "삶은ㄷ", "삶은 닭", "닭", "삶은 달갸"}, Everything: {"익", "이짘"},
+		}},
 	} {
 		profile, old := must(alice.Profile(1, c.username, c.display, "")), must(alice.UsernameOnly().Profile(1, c.username, c.display, ""))
 		for want, queries := range c.finds {
@@ -71,6 +78,7 @@ func TestHowPeopleAreFound(t *testing.T) {
 
 func FuzzAProfileMatchesOnlyInItsOwnShards(f *testing.F) {
 	f.Add("night_owl", "Night Owl 山田", "owl 山")
+	f.Add("이지은", "삶은 달걀", "살")
 	f.Fuzz(func(t *testing.T, username, display, query string) {
 		for _, signer := range []posting.Signer{alice, alice.UsernameOnly()} {
 			if profile, err := signer.Profile(1, username, display, ""); err == nil {

@@ -25,7 +25,7 @@ func (m *Matcher) Weigh(r *posting.Record) (matches bool, work text.Work) {
 			matches, textWork = m.query.Weigh(r.Text)
 		}
 		return matches, work + textWork + labelWork*text.Work(len(r.Labels))
-	case Named, Extending, Resembling, Scattered:
+	case Named, Extending, Resembling, Scattered, Composing:
 		_, ok := m.Rank(r)
 		return ok, m.RankWork(r)
 	case Feed:

@@ -1,31 +1,44 @@
 package searches_test
 
 import (
-	"fmt"
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
-// A Korean keyboard builds each syllable from its letters, so these queries come between 박 and 박관우.
-func TestKnownBugAKoreanNameIsMissedWhileASyllableIsHalfTyped(t *testing.T) {
+// A Korean keyboard builds each syllable from its letters, and shows each of these queries on the way.
+func TestAKoreanNameIsFoundWhileASyllableIsHalfTyped(t *testing.T) {
 	InWorld(t, 5, 1000, func(t *testing.T, w *World) {
-		Must(w.Peers[0].SetProfile(w.Ctx, api.ProfileDraft{Username: "member", DisplayName: "박관우"}))
+		name(w, w.Peers[1], "a", "park", "박관우")
+		name(w, w.Peers[2], "b", "lee", "이지은")
+		name(w, w.Peers[3], "c", "fruit", "박과일가게")
 		time.Sleep(Due)
-		finds := func(query string) bool {
-			return len(Must(w.Peers[1].People(w.Ctx, api.Request{Query: query})).Results) == 1
+		expectPeople(w, "박과", "fruit", "park") // whole syllables come first
+		for _, query := range strings.Fields("이 잊 이지 이징 이지으 이지은") {
+			expectPeople(w, query, "lee")
 		}
-		if !finds("박") || !finds("박관") {
-			t.Fatal("whole syllables do not find the name")
+		for _, query := range strings.Fields("박관 박관ㅇ 박관우") {
+			expectPeople(w, query, "park")
 		}
+		for _, query := range strings.Fields("박 박ㄱ 박고") {
+			expectPeople(w, query, "park", "fruit")
+		}
+		expectPeople(w, "박ㄴ")
+	})
+}
+
+// No shard holds the names that begin with a part of a syllable.
+func TestKnownBugAKoreanNameIsMissedUntilItsFirstSyllableIsTyped(t *testing.T) {
+	InWorld(t, 5, 1000, func(t *testing.T, w *World) {
+		name(w, w.Peers[1], "a", "park", "박관우")
+		time.Sleep(Due)
 		knownbug.Always(t, func() error {
-			for _, query := range []string{"박ㄱ", "박과", "박관ㅇ"} {
-				if !finds(query) {
-					return fmt.Errorf("%s does not find 박관우", query)
-				}
+			if found, _ := people(w, w.Peers[0], "바", 1); found == nil {
+				return errors.New("바 does not find 박관우")
 			}
 			return nil
 		})

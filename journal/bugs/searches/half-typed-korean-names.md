@@ -1,0 +1,20 @@
+# A half-typed Korean syllable found nobody
+
+Fixed, except within a query's first syllable.
+
+**How it showed.** On the way to `박관우` a keyboard shows `박ㄱ`, `박고`, `박과` and `박관ㅇ`. None found that name. Nor did `잊` find `이지은`, where the next syllable's consonant still hangs on the first.
+
+**Cause.** Names and their prefix shards go by whole syllables.
+
+**Fix.** A query that ends in Hangul reads one more list, last. That is the prefix shard of what precedes its last syllable, filtered by keystrokes. No term changes, so stored profiles are found as they are.
+
+**Cost.** One more read for each such query. For two syllables it is of a family name's shard, which is large. A page that earlier lists fill does not wait for it. That was not measured.
+
+**Left.** `ㅂ` or `바` alone has no such shard. `TestKnownBugAKoreanNameIsMissedUntilItsFirstSyllableIsTyped` shows it. Neither cure was built:
+
+| Cure | Why not |
+|---|---|
+| Read the shard of each syllable that it may become | 28 to 112 shards for `바` or `고`, and 588 for `ㅂ`, at one keystroke. |
+| Terms for a syllable's first letters | Seven more shards for `박관우`, which has six, and 19 shards would hold all Korean names. Stored profiles would lack them until their authors saved them again. |
+
+**Tests.** `TestAKoreanNameIsFoundWhileASyllableIsHalfTyped` and `TestHowPeopleAreFound`.
