@@ -137,7 +137,8 @@ func TestAStreamPassesOnWhatItFindsBelowItsSince(t *testing.T) {
 		"post5 event: deleted":       {{post(5), since(4), deleted(5)}, {post(5), since(4), deleted(5)}},
 	} {
 		sent := followFor(t, &restartingPeer{streams: streams}, time.Minute)
-		if got := strings.Join(regexp.MustCompile(`(post|edit)\d+|event: deleted`).FindAllString(sent, -1), " "); got != want {
+		said := regexp.MustCompile(`(post|edit)\d+|event: deleted`).FindAllString(sent, -1)
+		if got := strings.Join(said, " "); got != want {
 			t.Errorf("it gave %q, want %q", got, want)
 		}
 	}

@@ -189,17 +189,8 @@ func (m *Matcher) Rank(r *posting.Record) (Rank, bool) {
 // place reports whether a profile with some names fits the list of a mode. Each test implies that
 // the profile has that list's shard among its terms, so its next version is sure to be sent there.
 func place(mode Mode, q text.NameQuery, r *posting.Record, names []text.Name) (distance int, fits bool) {
-	// Of two names that are as near, a username comes first.
-	nearest := func(fits func(text.Name) bool) (distance int, ok bool) {
-		for i, name := range names {
-			left := max(0, utf8.RuneCountInString(name.Plain)-utf8.RuneCountInString(q.Plain))
-			if d := 1 + 2*left + i; fits(name) && (!ok || d < distance) {
-				distance, ok = d, true
-			}
-		}
-		return distance, ok
-	}
 	lacks := func(word string) bool { return !names[0].Has(word) && !names[1].Has(word) }
+	resembles := func(name text.Name) bool { return name.Has(q.Plain) }
 	switch {
 	case mode == Named:
 		return 1, r.Name == q.Username
@@ -208,18 +199,29 @@ func place(mode Mode, q text.NameQuery, r *posting.Record, names []text.Name) (d
 		return 1 + 2*utf8.RuneCountInString(rest), ok && rest != "" && isPunctuated(q)
 	case q.Plain == "":
 	case r.UsernameOnly:
-		if names = names[:1]; mode == Resembling && r.Name != q.Plain && strings.HasPrefix(r.Name, q.Plain) {
-			return nearest(func(name text.Name) bool { return name.Has(q.Plain) })
+		if mode == Resembling && r.Name != q.Plain && strings.HasPrefix(r.Name, q.Plain) {
+			return nearest(q, names[:1], resembles)
 		}
 	case mode == Resembling:
-		return nearest(func(name text.Name) bool { return name.Has(q.Plain) })
+		return nearest(q, names, resembles)
 	case mode == Scattered && len(q.Words) > 1 && !slices.ContainsFunc(q.Words, lacks):
-		return nearest(func(name text.Name) bool { return slices.ContainsFunc(q.Words, name.Has) })
+		return nearest(q, names, func(name text.Name) bool { return slices.ContainsFunc(q.Words, name.Has) })
 	case mode == Composing:
 		last := len(q.Words) - 1
 		if settled := settledOf(q); settled != "" && !lacks(settled) && !slices.ContainsFunc(q.Words[:last], lacks) {
-			return nearest(func(name text.Name) bool { return name.Composes(q.Words[last]) })
+			return nearest(q, names, func(name text.Name) bool { return name.Composes(q.Words[last]) })
 		}
 	}
 	return 0, false
+}
+
+// nearest returns the least distance of the names that fit. Of two that are as near, the username comes first.
+func nearest(q text.NameQuery, names []text.Name, fits func(text.Name) bool) (distance int, ok bool) {
+	for i, name := range names {
+		left := max(0, utf8.RuneCountInString(name.Plain)-utf8.RuneCountInString(q.Plain))
+		if d := 1 + 2*left + i; fits(name) && (!ok || d < distance) {
+			distance, ok = d, true
+		}
+	}
+	return distance, ok
 }

@@ -41,7 +41,8 @@ func TestAPendingRenameHidesNobodyFromAQueryThatFitsBothNames(t *testing.T) {
 					time.Sleep(3 * Due)
 					for _, limit := range []int{1, api.DefaultLimit} {
 						_, got := people(w, w.Phone(), query, limit)
-						if len(got) != 2 || !slices.Contains(got, key) || !slices.Contains(got, other) || want != nil && !slices.Equal(got, want) {
+						hasBoth := len(got) == 2 && slices.Contains(got, key) && slices.Contains(got, other)
+						if !hasBoth || want != nil && !slices.Equal(got, want) {
 							t.Errorf("%s the rename, pages of %d give %q", when, limit, got)
 						}
 					}

@@ -12,7 +12,7 @@ import (
 
 // A Korean keyboard builds each syllable from its letters, and shows each of these queries on the way.
 func TestAKoreanNameIsFoundWhileASyllableIsHalfTyped(t *testing.T) {
-	InWorld(t, 5, 1000, func(t *testing.T, w *World) {
+	InWorld(t, 5, 1000, func(_ *testing.T, w *World) {
 		name(w, w.Peers[1], "a", "park", "박관우")
 		name(w, w.Peers[2], "b", "lee", "이지은")
 		name(w, w.Peers[3], "c", "fruit", "박과일가게")
