@@ -20,16 +20,18 @@ const (
 	Query
 	// Named matches the profiles with this folded username.
 	Named
-	// Extending matches the other profiles whose usernames start with a search for people that has punctuation.
+	// Extending matches the profiles whose usernames start with a search for people that has punctuation, and go on.
 	Extending
-	// Resembling matches the rest that have its plain form in a name, from the start of a word on.
+	// Resembling matches those that have its plain form in a name, from the start of a word on.
 	Resembling
-	// Scattered matches the rest that have each of its words so.
+	// Scattered matches those that have each of its words so.
 	Scattered
 	// Feed matches every post but set records.
 	Feed
+	// Composing is Scattered for any number of words, of which the last may end in a half-typed Korean syllable.
+	Composing
 
-	// unranked, added to Extending, Resembling or Scattered, leaves the matches in their shard's order.
+	// unranked, added to a mode that ranks people, leaves the matches in their shard's order.
 	unranked Mode = 8
 )
 
@@ -41,6 +43,8 @@ type Filter struct {
 	Among Among `cbor:"3,keyasint,omitzero"`
 	// Past, if set, leaves out the people up to this rank.
 	Past Rank `cbor:"4,keyasint,omitzero"`
+	// OnlyRest leaves out the people whom the same text matches in an earlier mode.
+	OnlyRest bool `cbor:"5,keyasint,omitzero"`
 }
 
 // IsPlain reports whether the filter is the query for a shard's own word or hashtag, and nothing else.
@@ -64,7 +68,8 @@ func (f Filter) Compile() (*Matcher, error) {
 	switch f.Mode {
 	case Everything, Named, Feed:
 		return &Matcher{Filter: f}, nil
-	case Extending, Resembling, Scattered, Extending | unranked, Resembling | unranked, Scattered | unranked:
+	case Extending, Resembling, Scattered, Composing,
+		Extending | unranked, Resembling | unranked, Scattered | unranked, Composing | unranked:
 		name, err := text.ParseNameQuery(f.Text)
 		return &Matcher{Filter: f, name: name}, err
 	case Query:

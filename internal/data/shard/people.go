@@ -49,7 +49,8 @@ func profileTerms(r *posting.Record) []Term {
 	return terms
 }
 
-// List is one of those that a search for people reads in turn. A profile is in at most one for each spelling.
+// List is one of those that a search for people reads in turn. A profile is in each that it fits, since a rename
+// reaches their shards at different times.
 type List struct {
 	Term
 	*Matcher
@@ -92,13 +93,32 @@ func listsOfSpelling(query string) ([]List, error) {
 		add(Prefix(q.Plain), Resembling, query)
 	}
 	if len(q.Words) > 1 {
-		// Of words that are as long, the last is likely to be a family name, which fewer people share.
-		words := slices.Clone(q.Words)
-		slices.Reverse(words)
-		byLength := func(a, b string) int { return utf8.RuneCountInString(a) - utf8.RuneCountInString(b) }
-		add(Prefix(slices.MaxFunc(words, byLength)), Scattered, query)
+		add(Prefix(rarest(q.Words)), Scattered, query)
+	}
+	if settled := settledOf(q); settled != "" {
+		add(Prefix(settled), Composing, query)
 	}
 	return lists, nil
+}
+
+// rarest guesses that it is the longest word. Of those as long, the last is likely a family name, which fewer share.
+func rarest(words []string) string {
+	words = slices.Clone(words)
+	slices.Reverse(words)
+	return slices.MaxFunc(words, func(a, b string) int { return utf8.RuneCountInString(a) - utf8.RuneCountInString(b) })
+}
+
+// settledOf returns the part of a query under which to look while its last syllable may be half typed, if any.
+func settledOf(q text.NameQuery) string {
+	last := len(q.Words) - 1
+	if last < 0 {
+		return ""
+	}
+	start, composing := text.Settled(q.Words[last])
+	if !composing {
+		return ""
+	}
+	return rarest(append(q.Words[:last:last], start))
 }
 
 // isPunctuated says that the usernames which start with the query have a shard apart from its plain form's.
@@ -122,7 +142,7 @@ func (r Rank) Compare(other Rank) int {
 
 // Ranks reports whether the matches have another order than their shard's.
 func (m *Matcher) Ranks() bool {
-	return m.Mode == Extending || m.Mode == Resembling || m.Mode == Scattered
+	return m.Mode == Extending || m.Mode == Resembling || m.Mode == Scattered || m.Mode == Composing
 }
 
 // After returns a matcher for the matches that rank after past.
@@ -132,10 +152,17 @@ func (m *Matcher) After(past Rank) *Matcher {
 	return &after
 }
 
-// ByKey returns a matcher for the same people that does not rank them.
+// Rest returns a matcher that leaves out the people who fit an earlier list of its spelling.
+func (m *Matcher) Rest() *Matcher {
+	rest := *m
+	rest.OnlyRest = m.Ranks()
+	return &rest
+}
+
+// ByKey returns a matcher for all the people of a list that does not rank them.
 func (m *Matcher) ByKey() *Matcher {
 	byKey := *m
-	if m.Ranks() {
+	if byKey.OnlyRest = false; m.Ranks() {
 		byKey.Mode |= unranked
 	}
 	return &byKey
@@ -149,42 +176,52 @@ func (m *Matcher) Rank(r *posting.Record) (Rank, bool) {
 	if m.Mode == Named {
 		return Rank{Distance: 1, ID: r.ID}, r.Name == m.Text
 	}
-	mode, distance := place(m.name, r)
+	mode, names := m.Mode&^unranked, []text.Name{text.ReadName(r.Name), text.ReadName(r.DisplayName)}
+	distance, fits := place(mode, m.name, r, names)
+	for earlier := Named; fits && m.OnlyRest && earlier < mode; earlier++ {
+		_, fitsEarlier := place(earlier, m.name, r, names)
+		fits = !fitsEarlier
+	}
 	rank := Rank{Distance: uint8(min(distance, math.MaxUint8)), ID: r.ID}
-	return rank, mode == m.Mode&^unranked && m.Past.Compare(rank) < 0
+	return rank, fits && m.Past.Compare(rank) < 0
 }
 
-// place returns the first list that a profile matches in, or Everything. Each test implies that
+// place reports whether a profile with some names fits the list of a mode. Each test implies that
 // the profile has that list's shard among its terms, so its next version is sure to be sent there.
-func place(q text.NameQuery, r *posting.Record) (_ Mode, distance int) {
-	names := []text.Name{text.ReadName(r.Name), text.ReadName(r.DisplayName)}
-	// Of two names that are as near, a username comes first.
-	nearest := func(fits func(text.Name) bool) (distance int, ok bool) {
-		for i, name := range names {
-			left := max(0, utf8.RuneCountInString(name.Plain)-utf8.RuneCountInString(q.Plain))
-			if d := 1 + 2*left + i; fits(name) && (!ok || d < distance) {
-				distance, ok = d, true
-			}
+func place(mode Mode, q text.NameQuery, r *posting.Record, names []text.Name) (distance int, fits bool) {
+	lacks := func(word string) bool { return !names[0].Has(word) && !names[1].Has(word) }
+	resembles := func(name text.Name) bool { return name.Has(q.Plain) }
+	switch {
+	case mode == Named:
+		return 1, r.Name == q.Username
+	case mode == Extending:
+		rest, ok := strings.CutPrefix(r.Name, q.Username)
+		return 1 + 2*utf8.RuneCountInString(rest), ok && rest != "" && isPunctuated(q)
+	case q.Plain == "":
+	case r.UsernameOnly:
+		if mode == Resembling && r.Name != q.Plain && strings.HasPrefix(r.Name, q.Plain) {
+			return nearest(q, names[:1], resembles)
 		}
-		return distance, ok
-	}
-	if r.Name == q.Username {
-		return Named, 1
-	}
-	if isPunctuated(q) && strings.HasPrefix(r.Name, q.Username) {
-		return Extending, 1 + 2*utf8.RuneCountInString(r.Name[len(q.Username):])
-	}
-	if r.UsernameOnly {
-		if names = names[:1]; q.Plain == "" || r.Name == q.Plain || !strings.HasPrefix(r.Name, q.Plain) {
-			return Everything, 0
+	case mode == Resembling:
+		return nearest(q, names, resembles)
+	case mode == Scattered && len(q.Words) > 1 && !slices.ContainsFunc(q.Words, lacks):
+		return nearest(q, names, func(name text.Name) bool { return slices.ContainsFunc(q.Words, name.Has) })
+	case mode == Composing:
+		last := len(q.Words) - 1
+		if settled := settledOf(q); settled != "" && !lacks(settled) && !slices.ContainsFunc(q.Words[:last], lacks) {
+			return nearest(q, names, func(name text.Name) bool { return name.Composes(q.Words[last]) })
 		}
 	}
-	if distance, ok := nearest(func(name text.Name) bool { return q.Plain != "" && name.Has(q.Plain) }); ok {
-		return Resembling, distance
+	return 0, false
+}
+
+// nearest returns the least distance of the names that fit. Of two that are as near, the username comes first.
+func nearest(q text.NameQuery, names []text.Name, fits func(text.Name) bool) (distance int, ok bool) {
+	for i, name := range names {
+		left := max(0, utf8.RuneCountInString(name.Plain)-utf8.RuneCountInString(q.Plain))
+		if d := 1 + 2*left + i; fits(name) && (!ok || d < distance) {
+			distance, ok = d, true
+		}
 	}
-	if len(q.Words) < 2 || slices.ContainsFunc(q.Words, func(word string) bool { return !names[0].Has(word) && !names[1].Has(word) }) {
-		return Everything, 0
-	}
-	distance, _ = nearest(func(name text.Name) bool { return slices.ContainsFunc(q.Words, name.Has) })
-	return Scattered, distance
+	return distance, ok
 }
