@@ -1,6 +1,7 @@
 package report
 
 import (
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -10,8 +11,13 @@ import (
 
 func mustExplain(t *testing.T, record *history.Record, wants ...string) {
 	t.Helper()
+	mustWrite(t, New(record).WriteExplanation, wants...)
+}
+
+func mustWrite(t *testing.T, write func(io.Writer) error, wants ...string) {
+	t.Helper()
 	var text strings.Builder
-	if err := New(record).WriteExplanation(&text); err != nil {
+	if err := write(&text); err != nil {
 		t.Fatal(err)
 	}
 	for _, want := range wants {
@@ -28,7 +34,7 @@ func TestARunExplainsItsSlowRequests(t *testing.T) {
 		{Method: "lookup", Answered: 2}, {Method: "lookup", From: 1, Answered: 3},
 		{Method: "relay", From: 2, Answered: 4, Busy: true}, {Method: "read", From: 4, Answered: 6},
 		{Method: "read", From: 6},
-	})
+	}, time.Second)
 	record.Add(history.Publish{Op: history.Op{End: 2 * time.Second}, Text: "y z", Receipt: history.Receipt{
 		ID: "y", State: history.Pending,
 		Shards:    []history.Placement{{Term: "y", Replicas: three, Acked: three[:2]}, {Term: "z", Acked: three}},
