@@ -23,7 +23,10 @@ const Fencers = 4
 
 // A holder that was away for the drop needs the word of FlankFencers of the Flank nearest members, on each side of
 // itself. Beyond a cut along the ring it may reach only liars, but one of its flanks is on its own side.
-const Flank, FlankFencers = 12, 5
+const (
+	Flank        = 12
+	FlankFencers = 5
+)
 
 // mayFence reports whether this peer and a member that leaves its table now have had nearly the same baseline.
 // A peer that has only just enrolled may have taken the member from a stale table.

@@ -74,7 +74,8 @@ func (l *leasing) fencers(members lease.Set, tag uint32, now time.Duration) int 
 // since a cut that hides the honest would leave only liars.
 func (l *leasing) flanks() (flanks [2]lease.Set) {
 	self, _ := l.Overlay.Self()
-	for i, side := range [...][]overlay.Member{l.view.Predecessors(self.Pos, standing.Flank), l.view.Successors(self.Pos+1, standing.Flank)} {
+	before, after := l.view.Predecessors(self.Pos, standing.Flank), l.view.Successors(self.Pos+1, standing.Flank)
+	for i, side := range [...][]overlay.Member{before, after} {
 		for _, m := range side {
 			apart := ring.Arc{To: min(m.Pos-self.Pos, self.Pos-m.Pos)}
 			if m.ID != l.self && apart.Share() <= standing.FenceGaps*l.view.Gap {
