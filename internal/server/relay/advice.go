@@ -109,10 +109,12 @@ func (r *Relay) perSighting() float64 {
 	return contacts(r.Overlay.View()) / hot.Paths * float64(1+btoi(r.Endpoint.Strained()))
 }
 
-// searchesFor is a query's rate. What its replicas have counted stands until this peer has seen enough to judge for itself.
-func (r *Relay) searchesFor(home ring.Position, query uint32) float64 {
+// noteSearch counts a lookup, and returns its query's rate. What the replicas have counted stands until this peer has
+// seen enough to judge for itself.
+func (r *Relay) noteSearch(home ring.Position, query uint32, by peerid.ID) float64 {
 	perSighting := r.perSighting()
-	return max(r.heat.peek(subject{home, query})*perSighting, r.Notices.Crowd(home, query, 2*maxSightings*perSighting))
+	seen := r.heat.note(subject{home, query}, by, relayedAbove/perSighting)
+	return max(seen.rate*perSighting, r.Notices.Crowd(home, query, 2*maxSightings*perSighting))
 }
 
 func (r *Relay) adviseWriter(advice *wire.Advice, from peerid.Peer, home ring.Position, order uint64) (omitPeers bool) {
@@ -138,8 +140,7 @@ func (r *Relay) adviseReader(advice *wire.Advice, from peerid.Peer, home ring.Po
 	lanes := shard.Covering(r.Notices.Lanes(home), posting.OrderAt(r.Verifier.Now()))
 	posts := r.heat.peek(subject{home: home}) * contacts(view) / writePaths
 	if query != 0 {
-		r.heat.note(subject{home, query}, from.ID, relayedAbove/perSighting)
-		if searches := r.searchesFor(home, query); searches >= relayedAbove && r.adviseRelays(advice, home, reachFor(searches, view.Gap)) {
+		if searches := r.noteSearch(home, query, from.ID); searches >= relayedAbove && r.adviseRelays(advice, home, reachFor(searches, view.Gap)) {
 			// Lanes outlast a term's heat, so they count only where too few writers have come to tell.
 			live := (posts >= liveAbove || posts == 0 && len(lanes) > 0) && all.hotFor > firstPagesLast
 			advice.Shielded = searches >= shieldedAbove

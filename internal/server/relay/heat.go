@@ -60,7 +60,7 @@ func (h *heat) note(t subject, from peerid.ID, hotAbove float64) warmth {
 		h.topics.Add(t, s)
 	}
 	s.Note(from, now, minSightings-1, maxSightings)
-	rate := s.rate(now)
+	rate := max(s.rate(now), s.leastRate(now))
 	if rate < hotAbove {
 		return warmth{rate: rate}
 	}
@@ -71,7 +71,7 @@ func (h *heat) note(t subject, from peerid.ID, hotAbove float64) warmth {
 	return warmth{rate, now - s.hotSince}
 }
 
-// peek is note without a lookup.
+// peek returns the rate without a lookup, or 0 before minSightings.
 func (h *heat) peek(t subject) float64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -84,4 +84,16 @@ func (h *heat) peek(t subject) float64 {
 func (s *sightings) rate(now time.Duration) float64 {
 	// The short estimate catches a flare, and is halved because it is noisy.
 	return max(s.Rate(max(s.Len(), minSightings), now), s.Rate(minSightings, now)/2)
+}
+
+// luck is how many times too quickly so few sightings come, once in a hundred.
+var luck = [minSightings]float64{2: 100, 3: 13, 4: 7, 5: 5}
+
+// leastRate is what fewer sightings than minSightings all but prove. A flare shows by the second, and cannot wait for
+// more: each lookup that a term's thousand contacts let pass goes on to its holders.
+func (s *sightings) leastRate(now time.Duration) (rate float64) {
+	for n := 2; n < minSightings; n++ {
+		rate = max(rate, s.Rate(n, now)/luck[n])
+	}
+	return rate
 }

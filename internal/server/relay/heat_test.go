@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,6 +28,31 @@ func TestHeatFollowsACrowdAndIgnoresOnePeer(t *testing.T) {
 		}
 		if h.topics.Len() > maxTopics {
 			t.Errorf("%d topics are remembered", h.topics.Len())
+		}
+	})
+}
+
+// Among 400,000 peers a contact sees one in 134 of a term's searches.
+func TestHeatTellsAFlareByItsSecondLookupAndSeldomByChance(t *testing.T) {
+	const perSighting, terms = 134, 2000
+	synctest.Test(t, func(t *testing.T) {
+		h, rng := newHeat(), rand.New(rand.NewPCG(1, 1))
+		seemHot := func(searches float64, lookups byte) (hot int) {
+			for range terms {
+				term, seen := subject{home: ring.Position(rng.Uint64())}, warmth{}
+				for n := range lookups {
+					time.Sleep(time.Duration(rng.ExpFloat64() * perSighting / searches * float64(time.Second)))
+					seen = h.note(term, peerid.ID{n}, 1)
+				}
+				hot += btoi(seen.rate*perSighting >= relayedAbove)
+			}
+			return hot
+		}
+		if hot := seemHot(6000, 2); hot < terms*98/100 {
+			t.Errorf("%d of %d flares were told by their second lookup", hot, terms)
+		}
+		if hot := seemHot(relayedAbove/2, minSightings-1); hot > terms/50 { // 1% is expected
+			t.Errorf("%d of %d terms seemed twice as hot as they were", hot, terms)
 		}
 	})
 }
