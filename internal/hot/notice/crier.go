@@ -121,7 +121,7 @@ func (c *Crier) Crowd(home ring.Position, hash uint32, searches float64) float64
 	return c.board.crowd(query{home, hash}, searches, c.Now())
 }
 
-// NoteReader counts a first page that this peer is asked for as a replica, and reports whether that makes a crowd.
+// NoteReader counts a first page that this peer is asked for as a holder, and reports whether that makes a crowd.
 func (c *Crier) NoteReader(home ring.Position, hash uint32, reader peerid.ID) (begun bool) {
 	q := query{home, hash}
 	c.mu.Lock()
@@ -133,7 +133,9 @@ func (c *Crier) NoteReader(home ring.Position, hash uint32, reader peerid.ID) (b
 	facts := counted.note(q, reader, c.Now())
 	c.mu.Unlock()
 	for _, h := range facts {
-		c.Attest(h)
+		if slices.Contains(replicasOf(c.Overlay.View(), home), c.Endpoint.ID()) {
+			c.Attest(h)
+		}
 	}
 	return len(facts) > 0 && facts[0].Level == 0
 }

@@ -49,6 +49,8 @@ type Read struct {
 	TimeMS int64 `cbor:"14,keyasint,omitzero"`
 	// Standing asks a relay to answer only when it has a new page.
 	Standing bool `cbor:"15,keyasint,omitzero"`
+	// Ballot is the vote of a holder that wakes a root.
+	Ballot Ballot `cbor:"16,keyasint,omitzero"`
 	// Spare says that another is asked for the same records, so a replica that is short of upload sends references.
 	Spare bool `cbor:"20,keyasint,omitzero"`
 	// Fitting lets a page of the nearest people end short of Limit, with the profile that takes it past MaxPageBytes.

@@ -64,6 +64,10 @@ func (f *feed) pollHolders(last *relayPage, hasLanes bool) hot.Page {
 		case a := <-p.answers:
 			p.take(a)
 			sending = sending && !a.inFull
+		case a := <-f.unasked:
+			if p.holders.Has(a.from.ID) {
+				p.add(a.from.ID, a.page, a.ballot)
+			}
 		case <-late.C:
 			waited, sending = waited+1, false
 			p.askBusyAgain(ctx)

@@ -39,7 +39,7 @@ func (r *Relay) serveRelay(ctx context.Context, from peerid.Peer, request pageRe
 		reply, err = r.serveOutline(ctx, read.Shard)
 	} else {
 		began := time.Now()
-		reply, err = r.servePage(ctx, from.ID, read)
+		reply, err = r.servePage(ctx, from, read)
 		// The asker counts a page's age from its request, however long that was held.
 		reply.Body.AgeMS -= min(reply.Body.AgeMS, uint32(time.Since(began).Milliseconds()))
 		reply.Body.LeadMS = uint16(min(max(arrived.UnixMilli()-read.TimeMS, 0), wire.MaxLag.Milliseconds()))
@@ -59,7 +59,7 @@ func keyOf(read *wire.Read) (key relayKey, ok bool) {
 	return key, small && newest && read.Shard.IsHome() && read.Role == wire.AsRelay
 }
 
-func (r *Relay) servePage(ctx context.Context, from peerid.ID, read *wire.Read) (reply pageReply, _ error) {
+func (r *Relay) servePage(ctx context.Context, from peerid.Peer, read *wire.Read) (reply pageReply, _ error) {
 	key, ok := keyOf(read)
 	if !ok {
 		return reply, errNotRelayed
@@ -72,13 +72,16 @@ func (r *Relay) servePage(ctx context.Context, from peerid.ID, read *wire.Read) 
 		return reply, err
 	}
 	// An idle relay knows neither the usual page's crowd nor the network's strain, but it knows its own upload.
-	if key.isLong() && t.isAlone(from, time.Now()) && r.Endpoint.ShortItself() {
+	if key.isLong() && t.isAlone(from.ID, time.Now()) && r.Endpoint.ShortItself() {
 		return reply, transport.ErrBusy
 	}
 	page := &relayPage{} // which still bears out the reader's time
-	if read.High == shard.Top() {
+	switch {
+	case len(read.Ballot.Votes) > 0:
+		r.takeVote(ctx, t, from, read.Ballot)
+	case read.High == shard.Top():
 		page = r.firstPage(ctx, t, read.Standing)
-	} else if !read.Brief {
+	case !read.Brief:
 		page = cmp.Or(laterPage(t.kept(), read, r.Verifier.Now()), page)
 	}
 	if page == nil {

@@ -34,6 +34,8 @@ type topic struct {
 	matcher *shard.Matcher
 	// own is this peer's vote, if it is a holder.
 	own ownVote
+	// unasked brings a root's poll the votes with which holders wake it.
+	unasked chan pollAnswer
 	// inDemand says that more than one request has come. Until then its reads count as those of a new topic.
 	inDemand atomic.Bool
 
@@ -64,7 +66,7 @@ func (r *Relay) topicFor(key relayKey) (*topic, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &topic{relayKey: key, matcher: matcher, changed: make(chan struct{})}
+	t := &topic{relayKey: key, matcher: matcher, changed: make(chan struct{}), unasked: make(chan pollAnswer)}
 	rival, _, _ := r.topics.PeekOrAdd(key, t)
 	return cmp.Or(rival, t), nil
 }

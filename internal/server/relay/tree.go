@@ -1,16 +1,13 @@
 package relay
 
 import (
-	"context"
 	"math"
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
-	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/hot"
-	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // A hot query's relays are the members before its term's home, as far back as its heat calls for.
@@ -78,23 +75,6 @@ func (r *Relay) drawn(members []overlay.Member, n int) (peers []peerid.Peer) {
 		}
 	}
 	return peers
-}
-
-// WakeRoots has a query's roots fetch their first page now. When the crowd's demand has come down the
-// tree to them, the home has little upload left, and the whole tree would wait for it.
-func (r *Relay) WakeRoots(home shard.Shard, filter shard.Filter) {
-	view := r.Overlay.View()
-	if view.Gap*minRelayNetwork > 1 {
-		return
-	}
-	read := wire.Read{Shard: home, Filter: filter, High: shard.Top(), Limit: 1, Brief: true, Role: wire.AsRelay}
-	for _, root := range view.Predecessors(home.Home, roots) {
-		r.workers.Go(func() {
-			ctx, cancel := context.WithTimeout(r.ctx, hot.Tick)
-			defer cancel()
-			_, _ = wire.RelayMethod.Call(ctx, r.Endpoint, root.Peer, wire.Request[wire.Read]{Body: read}) // only the asking matters
-		})
-	}
 }
 
 // place is where this peer stands in the trees of one home.
