@@ -30,7 +30,7 @@ func (r *Relay) WakeRoots(home shard.Shard, filter shard.Filter) {
 	})
 }
 
-// firstVote is empty for a term with lanes, whose roots search for themselves.
+// firstVote is empty for a term with lanes, whose roots search for themselves, and if a poll would be as quick.
 func (r *Relay) firstVote(read *wire.Read) wire.Ballot {
 	key, ok := keyOf(read)
 	if !ok || len(r.Notices.Lanes(key.home.Home)) > 0 {
@@ -40,7 +40,9 @@ func (r *Relay) firstVote(read *wire.Read) wire.Ballot {
 	if err != nil {
 		return wire.Ballot{}
 	}
-	if page := r.ownPage(r.ctx, t); page.isSigned() {
+	ctx, cancel := context.WithTimeout(r.ctx, r.Endpoint.TypicalRTT())
+	defer cancel()
+	if page := r.ownPage(ctx, t); page.isSigned() {
 		return page.Ballot
 	}
 	return wire.Ballot{}
