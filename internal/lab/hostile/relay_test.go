@@ -84,7 +84,7 @@ func TestACrowdReadsTwoPagesWithoutTheReplicas(t *testing.T) {
 	})
 }
 
-// A contact takes only six different askers for a crowd, so that one peer cannot wake a tree. Among
+// A contact judges a rate only by six different askers, so that one peer cannot wake a tree. Among
 // a dozen, some contacts never see as many, and their readers still go to the replicas.
 func TestADozenBusyReadersGetWholePagesMostlyFromRelays(t *testing.T) {
 	simulate(t, relayNetwork, func(w *world) {

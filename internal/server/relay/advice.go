@@ -140,7 +140,8 @@ func (r *Relay) adviseReader(advice *wire.Advice, from peerid.Peer, home ring.Po
 	lanes := shard.Covering(r.Notices.Lanes(home), posting.OrderAt(r.Verifier.Now()))
 	posts := r.heat.peek(subject{home: home}) * contacts(view) / writePaths
 	if query != 0 {
-		if searches := r.noteSearch(home, query, from.ID); searches >= relayedAbove && r.adviseRelays(advice, home, reachFor(searches, view.Gap)) {
+		searches := r.noteSearch(home, query, from.ID)
+		if searches >= relayedAbove && r.adviseRelays(advice, home, reachFor(searches, view.Gap)) {
 			// Lanes outlast a term's heat, so they count only where too few writers have come to tell.
 			live := (posts >= liveAbove || posts == 0 && len(lanes) > 0) && all.hotFor > firstPagesLast
 			advice.Shielded = searches >= shieldedAbove

@@ -28,7 +28,8 @@ func (r *Replica) serveRead(ctx context.Context, from peerid.Peer, request wire.
 	if err != nil {
 		return wire.Reply[wire.Page]{}, err
 	}
-	if role.Current && read.IsFirstPage() && !read.Relaying && r.Notices.NoteReader(read.Shard.Home, wire.QueryOf(read.Shard, read.Filter), from.ID) {
+	counted := role.Current && read.IsFirstPage() && !read.Relaying // by standbys too, whose votes the roots need
+	if counted && r.Notices.NoteReader(read.Shard.Home, wire.QueryOf(read.Shard, read.Filter), from.ID) {
 		r.WakeRelays(read.Shard, read.Filter)
 	}
 	read.Brief = read.Brief || read.Spare && (r.Endpoint.ShortItself() || r.Endpoint.Pressed(upload.Pages))
