@@ -51,13 +51,18 @@ func (s *session) printPending(write api.PendingWrite) {
 	}
 	printIndented(s.out, body)
 	printLabels(s.out, write.Labels)
-	if write.Held != "" {
+	if write.Held == api.ByVersion && write.Kind == api.EditWrite {
+		printIndented(s.out, strings.ReplaceAll(heldEditNote, "ID", write.ID))
+	} else if write.Held != "" {
 		printIndented(s.out, holdNote(write.Held, write.ID))
 	}
 	fmt.Fprintln(s.out)
 }
 
 func holdNote(hold api.Hold, id string) string { return strings.ReplaceAll(holdNotes[hold], "ID", id) }
+
+const heldEditNote = "Held: another device has edited this post too, and the clocks cannot tell which came last.\n" +
+	"To replace its text with this one, run 'murmur confirm ID'. To keep its text, cancel this."
 
 var holdNotes = map[api.Hold]string{
 	api.ByCopy: "Held: this is from before a restore or a restart, and may have been cancelled since.\n" +

@@ -96,7 +96,7 @@ func (p *Publisher) Revise(ctx context.Context, r Revising) (api.State, error) {
 	if r.Edit.IsOriginal() {
 		return api.Saved, nil
 	}
-	t := task{Record: r.Edit.Raw}
+	t := task{Record: r.Edit.Raw, Guessed: !p.Clock.Confirmed()}
 	if r.Edit.Supersedes(r.Base) {
 		t.Former = [][]byte{r.Base.Raw}
 	}
@@ -104,6 +104,11 @@ func (p *Publisher) Revise(ctx context.Context, r Revising) (api.State, error) {
 	if err != nil {
 		return "", err
 	}
+	return j.awaitRevision(ctx)
+}
+
+// awaitRevision is await for an edit, which a delete may have ended.
+func (j *job) awaitRevision(ctx context.Context) (api.State, error) {
 	state, err := j.await(ctx)
 	if state == api.Saved && j.subject.Kind != posting.Post {
 		return "", errDeleted

@@ -32,7 +32,9 @@ func HoldWrites(w store.Writer, which func(*posting.Record) bool) (err error) {
 // Confirm lets a held write go on, and waits for it as its first request did.
 func (p *Publisher) Confirm(ctx context.Context, id string) (api.State, error) {
 	j, err := p.pendingJob(id)
-	if err == nil {
+	if err == nil && j.record.IsEdit() && j.hold() == api.ByVersion {
+		return j.editAnew(ctx)
+	} else if err == nil {
 		err = j.confirm()
 	}
 	if err != nil {

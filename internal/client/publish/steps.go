@@ -33,7 +33,7 @@ func (j *job) take(s step, last report) (r report) {
 	case preparing:
 		r.err = j.prepare()
 	case admitting:
-		r = j.admitInTurn()
+		r = j.holdIfOutdated(j.admitInTurn())
 	case committing:
 		r.err = j.commit()
 	case noting:
@@ -56,6 +56,7 @@ func (j *job) take(s step, last report) (r report) {
 		if r.err = j.holdIfLost(); r.err != nil {
 			break
 		}
+		j.dropEarlierGuesses()
 		if r.err = j.unlessDropped(j.finish); r.err != nil && j.ctx.Err() == nil {
 			j.Log.Warn("cannot record the end of a write", "error", r.err)
 		}

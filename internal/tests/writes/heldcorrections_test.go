@@ -2,12 +2,10 @@ package writes_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -90,34 +88,6 @@ func TestAnEditThatAFastClockHasDatedAheadIsHeld(t *testing.T) {
 		w.Drain(phone)
 		time.Sleep(Due)
 		expectTexts(w, map[string]string{"ferry": want, "nine": "", "ten": ""})
-	})
-}
-
-func TestKnownBugASlowClocksLaterEditOfAPostIsDropped(t *testing.T) {
-	InWorld(t, 7, 100, func(t *testing.T, w *World) {
-		phone := w.Phone()
-		laptop := w.LaptopOf(phone)
-		lastEditBy := func(ahead time.Duration) string {
-			post := w.Save(phone, api.Draft{Text: "ferry nine"})
-			w.RestartOffline(phone, ahead)
-			time.Sleep(time.Minute)
-			correct(w, laptop, post, "ferry ten", api.Saved)
-			time.Sleep(time.Minute)
-			correct(w, phone, post, "ferry noon", api.Pending)
-			Offline(phone, false)
-			w.Drain(phone)
-			time.Sleep(Due)
-			return Must(w.Peers[0].Post(w.Ctx, post.ID)).Results[0].Text
-		}
-		if shown := lastEditBy(0); shown != "ferry noon" {
-			t.Fatalf("with a right clock the post says %q", shown)
-		}
-		knownbug.Always(t, func() error {
-			if shown := lastEditBy(-time.Hour); shown != "ferry noon" {
-				return fmt.Errorf("the post says %q, and nothing is pending", shown)
-			}
-			return nil
-		})
 	})
 }
 

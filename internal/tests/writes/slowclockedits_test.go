@@ -1,0 +1,74 @@
+package writes_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+)
+
+// editAfterLaptop has a phone that has started offline edit a post after the laptop has, and then come online.
+func editAfterLaptop(w *World, ahead time.Duration, texts ...string) (*Peer, api.Receipt) {
+	phone := w.Phone()
+	laptop := w.LaptopOf(phone)
+	post := w.Save(phone, api.Draft{Text: "ferry nine"})
+	w.RestartOffline(phone, ahead)
+	time.Sleep(time.Minute)
+	correct(w, laptop, post, "ferry ten", api.Saved)
+	time.Sleep(time.Minute)
+	for _, text := range texts {
+		correct(w, phone, post, text, api.Pending)
+	}
+	Offline(phone, false)
+	return phone, post
+}
+
+func TestARightClocksLaterEditsOfAPostWinUnasked(t *testing.T) {
+	InWorld(t, 7, 100, func(_ *testing.T, w *World) {
+		phone, _ := editAfterLaptop(w, 0, "ferry one", "ferry two", "ferry three", "ferry noon")
+		w.Drain(phone)
+		time.Sleep(Due)
+		expectTexts(w, map[string]string{"ferry": "ferry noon", "ten": "", "one": "", "two": "", "three": ""})
+	})
+}
+
+func TestASlowClocksLaterEditOfAPostIsHeld(t *testing.T) {
+	bothWays(t, "confirms", func(t *testing.T, w *World, confirms bool) {
+		phone, _ := editAfterLaptop(w, -time.Hour, "ferry noon")
+		w.ExpectHeld(phone, api.ByVersion)
+		w.Kill(phone)
+		w.Start(phone)
+		time.Sleep(time.Minute)
+		held := w.ExpectHeld(phone, api.ByVersion)[0]
+		want := map[string]string{"ferry": "ferry ten", "nine": "", "noon": ""}
+		expectTexts(w, want)
+		if !confirms {
+			Must(phone.Cancel(w.Ctx, held.ID))
+		} else if state := Must(phone.Confirm(w.Ctx, held.ID)); state != api.Saved {
+			t.Errorf("the confirmed edit is %s", state)
+		} else {
+			want = map[string]string{"ferry": "ferry noon", "nine": "", "ten": ""}
+		}
+		w.ExpectListed(phone)
+		time.Sleep(Due)
+		expectTexts(w, want)
+	})
+}
+
+func TestALaterWriteOfItsPostEndsAHeldEdit(t *testing.T) {
+	bothWays(t, "deletes", func(_ *testing.T, w *World, deletes bool) {
+		phone, post := editAfterLaptop(w, -time.Hour, "ferry one", "ferry two")
+		w.ExpectHeld(phone, api.ByVersion, api.ByVersion)
+		want := ""
+		if deletes {
+			Must(phone.Delete(w.Ctx, post.ID, ""))
+		} else {
+			want = "ferry noon"
+			correct(w, phone, post, want, api.Saved)
+		}
+		w.Drain(phone)
+		time.Sleep(Due)
+		expectTexts(w, map[string]string{"ferry": want, "one": "", "two": "", "nine": "", "ten": ""})
+	})
+}
