@@ -137,12 +137,18 @@ func (j *job) write(also func(store.Writer) error) error {
 	return err
 }
 
-// update lets a member's delete, or the removal of a profile, through on a full disk.
+// update lets a member's delete, or the removal of a profile, through on a full disk. Any other write of a member
+// meets the store's limit only as it enters the outbox, so the outbox's size bounds how far they can pass it.
 func (j *job) update(f func(store.Writer) error) error {
 	if !j.latest.isDuty() && (j.record.Kind == posting.Tombstone || j.record.IsRemoval() || j.endsInRemoval()) {
 		return store.UpdateFromReserve(j.Store, f)
 	}
-	return j.Store.Update(f)
+	return j.Store.Update(func(w store.Writer) error {
+		if !j.latest.isDuty() && j.inOutbox.Load() {
+			w.MarkBegun()
+		}
+		return f(w)
+	})
 }
 
 // endsInRemoval reports whether a removal has overtaken a pending profile, which can then only carry that out.

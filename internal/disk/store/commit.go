@@ -153,6 +153,8 @@ func (c *committer) takeTurn(b *batch, f func(Writer) error) error {
 		need := ForOwn
 		if b.totals.Entries[Postings] > before.Entries[Postings] || b.totals.Entries[Sieves] > before.Entries[Sieves] {
 			need = ForPostings
+		} else if w.isBegun {
+			need = ForBegun
 		}
 		if fits := b.fits(need) || w.isUpkeep && b.fits(ForUpkeep); !fits {
 			c.shortage.note(need, b.totals.Bytes-before.Bytes)
@@ -233,6 +235,7 @@ type writer struct {
 	replaced    []entry
 	iterations  int
 	isUpkeep    bool
+	isBegun     bool
 	isRoutine   bool
 	usesReserve bool
 }
@@ -240,6 +243,8 @@ type writer struct {
 func (w *writer) UseReserve() { w.usesReserve = true }
 
 func (w *writer) MarkUpkeep() { w.isUpkeep = true }
+
+func (w *writer) MarkBegun() { w.isBegun = true }
 
 func (w *writer) MarkRoutine() { w.isRoutine = true }
 

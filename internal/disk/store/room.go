@@ -18,14 +18,19 @@ const (
 	ForUpkeep
 	// ForOwn is for the peer's own writes and state.
 	ForOwn
+	// ForBegun is for seeing through a write that has been accepted. Only the disk stops it.
+	ForBegun
 	needCount
 )
 
 // ownShare is the part of MaxBytes, as a divisor, that new postings may not use.
 const ownShare = 16
 
-// shareOf returns how much of a limit may be in use when a need has been met.
+// shareOf returns how much of a limit may be in use when a need has been met. Zero is no limit.
 func (n Need) shareOf(limit int64) int64 {
+	if n == ForBegun {
+		return 0
+	}
 	own := limit / ownShare
 	return limit - [needCount]int64{ForExtras: 2 * own, ForPostings: own, ForUpkeep: own / 2}[n]
 }

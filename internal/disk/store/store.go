@@ -69,6 +69,8 @@ type Writer interface {
 	UseReserve()
 	// MarkUpkeep lets the update use half of the room that new postings must leave.
 	MarkUpkeep()
+	// MarkBegun lets the update pass MaxBytes. It is for the rest of a write that was accepted below that.
+	MarkBegun()
 	// MarkRoutine says that a copy of the store which lacks this update lacks no data. Changes leaves it out.
 	MarkRoutine()
 	// IfRoom runs a part that the update can do without, and undoes it unless there is room to spare.

@@ -1,31 +1,37 @@
 package disks_test
 
 import (
-	"fmt"
+	"errors"
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	"github.com/murmur-search/murmur/internal/api"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
-func TestKnownBugPostsThatFillTheStoreStayPending(t *testing.T) {
+func TestPostsThatFillTheStoreAreSaved(t *testing.T) {
 	InWorld(t, 3, 1000, func(t *testing.T, w *World) {
 		phone, _ := addOnFile(t, w, 32<<10, true)
 		w.Save(phone, longPost(0))
 		Offline(phone, true)
-		for n := 1; ; n++ {
-			if _, err := phone.Publish(w.Ctx, longPost(n)); err != nil {
+		var taken []api.Receipt
+		for {
+			receipt, err := phone.Publish(w.Ctx, longPost(len(taken)+1))
+			if err != nil {
 				break
 			}
+			taken = append(taken, receipt)
 		}
 		Offline(phone, false)
 		time.Sleep(2 * time.Minute)
-		knownbug.Always(t, func() error {
-			if pending := Must(phone.Pending(w.Ctx)); len(pending) > 0 {
-				return fmt.Errorf("%d posts are pending after two minutes", len(pending))
+		w.ExpectListed(phone)
+		for _, post := range taken {
+			if state := Must(phone.Receipt(w.Ctx, post.ID)).State; state != api.Saved {
+				t.Errorf("a post is %s", state)
 			}
-			return nil
-		})
+		}
+		if _, err := phone.Publish(w.Ctx, longPost(len(taken)+1)); len(taken) == 0 || !errors.Is(err, api.ErrDiskFull) {
+			t.Errorf("after %d posts a new one gets %v", len(taken), err)
+		}
 	})
 }
