@@ -18,8 +18,8 @@ type caution struct {
 	Met posting.ID `cbor:"2,keyasint,omitzero"`
 	// Lost says that the record was saved, and that no shard has it any more.
 	Lost bool `cbor:"40,keyasint,omitzero"`
-	// Unsure says that a delete is of what may be a later edit of a deleted post, or that an edit may be later
-	// than the one that supersedes it.
+	// Unsure says that a delete is of what may be a later edit of a deleted post, or that no clock can tell
+	// whether an edit comes after another device's.
 	Unsure bool `cbor:"41,keyasint,omitzero"`
 	// Copied says that the write was found in a copy of the folder, whose original may have cancelled it.
 	Copied bool `cbor:"4,keyasint,omitzero"`

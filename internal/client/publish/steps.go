@@ -33,7 +33,7 @@ func (j *job) take(s step, last report) (r report) {
 	case preparing:
 		r.err = j.prepare()
 	case admitting:
-		r = j.holdIfOutdated(j.admitInTurn())
+		r = j.holdIfContested(j.admitInTurn())
 	case committing:
 		r.err = j.commit()
 	case noting:

@@ -72,3 +72,52 @@ func TestALaterWriteOfItsPostEndsAHeldEdit(t *testing.T) {
 		expectTexts(w, map[string]string{"ferry": want, "one": "", "two": "", "nine": "", "ten": ""})
 	})
 }
+
+func TestAFastClocksEarlierEditOfAPostUndoesNoLaterOne(t *testing.T) {
+	bothWays(t, "restarts", func(_ *testing.T, w *World, restarts bool) {
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		post := w.Save(phone, api.Draft{Text: "ferry nine"})
+		w.RestartOffline(phone, 2*time.Minute)
+		correct(w, phone, post, "ferry noon", api.Pending)
+		time.Sleep(time.Minute)
+		correct(w, laptop, post, "ferry ten", api.Saved)
+		if restarts {
+			w.RestartOffline(phone, 0)
+		}
+		Offline(phone, false)
+		time.Sleep(2 * time.Minute)
+		expectTexts(w, map[string]string{"ferry": "ferry ten", "noon": ""})
+		Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByVersion)[0].ID))
+		time.Sleep(Due)
+		expectTexts(w, map[string]string{"ferry": "ferry noon", "ten": ""})
+	})
+}
+
+func TestADevicesOwnEditsOfAPostHoldNoneOfItsOthers(t *testing.T) {
+	InWorld(t, 7, 100, func(_ *testing.T, w *World) {
+		phone := w.Phone()
+		post := w.Save(phone, api.Draft{Text: "ferry nine"})
+		correct(w, phone, post, "ferry ten", api.Saved)
+		w.RestartOffline(phone, -time.Hour)
+		for _, text := range []string{"ferry one", "ferry two", "ferry noon"} {
+			correct(w, phone, post, text, api.Pending)
+		}
+		w.RestartOffline(phone, 0)
+		Offline(phone, false)
+		w.Drain(phone)
+		time.Sleep(Due)
+		expectTexts(w, map[string]string{"ferry": "ferry noon", "ten": "", "one": "", "two": ""})
+	})
+}
+
+func TestConfirmingAHeldEditOfAPostLeavesTheNextHeld(t *testing.T) {
+	InWorld(t, 7, 100, func(_ *testing.T, w *World) {
+		phone, _ := editAfterLaptop(w, -time.Hour, "ferry one", "ferry two")
+		for _, held := range w.ExpectHeld(phone, api.ByVersion, api.ByVersion) {
+			Must(phone.Confirm(w.Ctx, held.ID))
+		}
+		time.Sleep(Due)
+		expectTexts(w, map[string]string{"ferry": "ferry two", "one": "", "ten": ""})
+	})
+}

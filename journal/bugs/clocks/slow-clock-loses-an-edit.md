@@ -4,7 +4,9 @@
 
 **Cause.** The later revision wins, and a revision is a date. The phone's job took the laptop's edit for the later, carried that on and ended.
 
-**Fix.** An edit notes whether its date is an unconfirmed clock's. If its admission then shows another device's edit that supersedes it, it is held as `version`. A confirm signs it anew with the present time. The device's own later edit or delete ends it. No round was added, since an edit already asks its author's shard first.
+**Fix.** An edit notes whether its date is an unconfirmed clock's. If its admission then shows another device's edit that supersedes it, it is held as `version`. A confirm signs it anew with the present time. The device's own later edit or delete ends it.
+
+A fast clock did the reverse: its earlier edit replaced a later one that was saved. So such an edit also reads its post once it is admitted. It beats an edit that its device has not seen only if the lease clock shows that it came after that one.
 
 **Rejected,** by reasoning.
 
@@ -15,8 +17,6 @@
 
 **What went wrong.** At first only a later edit ended a held one. With two held, a delete took the place of one, and the other looked for the tombstone just before it came, and stayed held.
 
-**Cost.** A device with a right clock is asked too, if it started offline and its edit really is the earlier.
+**Cost.** One more read for such an edit. A device with a right clock is asked too, if it started offline and its edit really is the earlier, or if it has restarted since.
 
-**What is left.** A fast clock's edit beats a later one of another device, if its date has come by the time that it is online. That one was saved, and the member sees the text change.
-
-**Test.** `TestASlowClocksLaterEditOfAPostIsHeld`, `TestALaterWriteOfItsPostEndsAHeldEdit` and `TestARightClocksLaterEditsOfAPostWinUnasked`.
+**Test.** `TestASlowClocksLaterEditOfAPostIsHeld`, `TestAFastClocksEarlierEditOfAPostUndoesNoLaterOne`, `TestALaterWriteOfItsPostEndsAHeldEdit` and `TestARightClocksLaterEditsOfAPostWinUnasked`.
