@@ -82,10 +82,17 @@ func (a *Account) Resume(reader *search.Reader, writing publish.Config) (*publis
 	}
 	writing.Signer, writing.Authors, writing.PostsAt = a.claimant, a.authors, reader.PostsAt
 	writing.Barred, writing.FindProfile, writing.Find = a.purges.barred, reader.FindProfile, reader.Find
-	writing.Withdrawn = a.isWithdrawn
+	writing.Withdrawn, writing.Written = a.isWithdrawn, a.noteWritten
 	a.publisher = publish.Start(writing)
 	a.resumePurges()
 	return a.publisher, nil
+}
+
+// noteWritten outdates the copies that would hide a member's own write.
+func (a *Account) noteWritten(record *posting.Record) {
+	if a.reader.NoteWritten(record.Author); record.IsSetRecord() {
+		a.follows.Forget(record.Author)
+	}
 }
 
 // Close ends the account's own work, and waits for it.

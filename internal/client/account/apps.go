@@ -124,7 +124,6 @@ func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome,
 	}
 	if record.Kind == posting.Tombstone || record.IsSetRecord() {
 		defer a.follows.Forget(record.Author)
-		defer a.reader.NoteWritten(record.Author)
 	}
 	var outcome api.Outcome
 	switch {

@@ -29,7 +29,6 @@ func (a *Account) editPost(ctx context.Context, encodedID string, edit api.Edit)
 	if err != nil {
 		return "", err
 	}
-	defer a.reader.NoteWritten(author.Key())
 	return a.publisher.Revise(ctx, revising)
 }
 
@@ -51,6 +50,5 @@ func (a *Account) submitEdit(ctx context.Context, edit *posting.Record) (api.Sta
 	if !slices.Equal(edit.Labels, base.Labels) || !slices.Equal(edit.Payload, base.Payload) {
 		return "", api.Errorf(api.ErrInvalid, "an edit keeps its post's labels and payload")
 	}
-	defer a.reader.NoteWritten(edit.Author)
 	return a.publisher.Revise(ctx, publish.Revising{Edit: edit, Base: base})
 }

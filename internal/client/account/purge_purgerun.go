@@ -76,7 +76,6 @@ func (r *purgeRun) take(ctx context.Context, step purgeStep) error {
 		return r.inTurn(ctx, r.number)
 	case recording:
 		cutoff, _ := r.signer.Tombstone(r.Record) // which is the author's
-		defer a.reader.NoteWritten(r.Author)
 		return a.publisher.SaveCutoff(ctx, cutoff)
 	case deletingSaved:
 		saved, err := a.publisher.SavedPosts(r.Author)
@@ -271,7 +270,6 @@ func (r *purgeRun) deleteBy(ctx context.Context, cutoff *posting.Record, ids []p
 				tombstone = cmp.Or(cutoff.TombstoneFor(id), tombstone)
 			}
 			state, err := r.account.publisher.DeleteInBulk(ctx, tombstone)
-			r.account.reader.NoteWritten(tombstone.Author)
 			if err != nil && !errors.Is(err, api.ErrNotFound) { // which is a post that was stopped before it left
 				return err
 			}

@@ -41,7 +41,6 @@ func (a *Account) post(ctx context.Context, post *posting.Record, origin publish
 		return api.Receipt{}, errPurgeHeld
 	}
 	origin.Lost = lost && !repeats // its delete may be lost too, and a mere retry must not undo that
-	defer a.reader.NoteWritten(post.Author)
 	receipt, err := a.publisher.Post(ctx, post, origin)
 	if repeats && errors.Is(err, api.ErrNotFound) {
 		return a.recoverReceipt(ctx, post.Author, id)

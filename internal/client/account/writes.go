@@ -60,7 +60,6 @@ func (a *Account) deletePost(ctx context.Context, encodedID, as string) (api.Sta
 	if err != nil {
 		return "", err
 	}
-	defer a.reader.NoteWritten(tombstone.Author)
 	return a.publisher.Delete(ctx, tombstone)
 }
 

@@ -58,6 +58,8 @@ type Config struct {
 	Recalls func(context.Context, posting.Key) (recalls []*posting.Record, whole bool)
 	// Withdrawn reports whether a set record's set has been withdrawn since the record was made.
 	Withdrawn func(context.Context, *posting.Record) (bool, error)
+	// Written is told of a member's record as its work ends, before any caller is. It must not call the publisher.
+	Written func(*posting.Record)
 }
 
 // Publisher is safe for concurrent use.

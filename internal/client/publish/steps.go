@@ -15,6 +15,9 @@ import (
 
 // runUntil takes the steps of the job's course up to one. It reports false if the job is stopped first.
 func (j *job) runUntil(goal step) bool {
+	if !j.isDuty() {
+		defer j.Written(j.record)
+	}
 	var last report
 	for s := resting; s != goal; s = j.next(s, last, time.Now()) {
 		if j.ctx.Err() != nil && s != finishing {
