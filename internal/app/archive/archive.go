@@ -237,7 +237,7 @@ func (r *reader) emit(file string, line int, d draft) error {
 			record.LeftOut, record.Problem = Unreadable, err
 		}
 	}
-	return r.yield(record)
+	return r.yieldEachFollow(record)
 }
 
 // copiesOf knows a post by its text with its time or its id, and by its text alone if it has neither.

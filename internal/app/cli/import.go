@@ -152,6 +152,9 @@ func previewImport(ctx context.Context, found *survey, stdout io.Writer, asJSON 
 			return printJSON(out, previewOf(post))
 		}
 		_, err := fmt.Fprintln(out, post.Time.Format(time.RFC3339))
+		if key, isFollow := post.Followed(); isFollow {
+			post.Text = "Follow " + key.String()
+		}
 		printIndented(out, post.Text)
 		return err
 	})

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/app/archive"
@@ -25,6 +26,7 @@ const (
 
 // importResult is what `murmur import --json` prints.
 type importResult struct {
+	// Posts and the other counts include follows.
 	Posts int `json:"posts"`
 	// Saved includes the posts of an earlier run.
 	Saved    int                    `json:"saved"`
@@ -75,7 +77,7 @@ func (s *session) importPosts(ctx context.Context, found *survey, as, name strin
 	}
 	result := importResult{found.posts, state.saved, state.deleted, state.replaced, found.leftOut, name, im.heldPlaces()}
 	return s.show(result, func() {
-		fmt.Fprintf(s.out, "imported %s\n", count(state.saved, "post"))
+		fmt.Fprintf(s.out, "imported %s\n", countRecords(state.saved, state.followed))
 		fmt.Fprintln(s.notes, text.Printable(fmt.Sprintf("To take it back: murmur delete --as %s --import %q", as, name)))
 		state.remark(s.notes, result.HeldBack)
 	})
@@ -95,7 +97,7 @@ func (s importState) remark(notes io.Writer, heldBack []string) {
 		fmt.Fprintf(notes, "Replaced: %s from an earlier import.\n", count(s.replaced, "older version"))
 	}
 	if s.deleted > 0 {
-		fmt.Fprintf(notes, "Not brought back: %s with the time of one that you deleted.\n", count(s.deleted, "post"))
+		fmt.Fprintf(notes, "Not brought back: %s with the time of one that you deleted.\n", countRecords(s.deleted, s.unfollowed))
 	}
 	for _, place := range heldBack[:min(len(heldBack), maxListedProblems)] {
 		fmt.Fprintln(notes, "  "+text.Printable(place))
@@ -109,6 +111,8 @@ func (s importState) remark(notes io.Writer, heldBack []string) {
 	if s.deleted > 0 {
 		fmt.Fprintln(notes, "To publish deleted posts again, with new ids, add --restore.")
 	}
+	s.listLeftOut(notes, alreadyFollowed, "")
+	s.listLeftOut(notes, tooManyFollows, "")
 	s.listLeftOut(notes, alreadyThere, "The network has these very posts.")
 	s.listLeftOut(notes, otherVersion, "The network has another edit, or the same one as another export gave it.")
 	s.listLeftOut(notes, maybeThere, "You have another post of that second, which may be another version. "+
@@ -121,7 +125,8 @@ func (s importState) listLeftOut(notes io.Writer, reason archive.Reason, why str
 	if len(posts) == 0 {
 		return
 	}
-	fmt.Fprintf(notes, "Left out: %d %s. %s\n", len(posts), reason, why)
+	fmt.Fprintln(notes, strings.TrimSpace(fmt.Sprintf("Left out: %d %s. %s", len(posts), reason, why)))
+	posts = slices.DeleteFunc(posts, func(p leftOutPost) bool { return p.rival == "" })
 	for _, post := range posts[:min(len(posts), maxListedProblems)] {
 		fmt.Fprintln(notes, text.Printable(fmt.Sprintf("  %s: see 'murmur show %s'", post.place, post.rival)))
 	}

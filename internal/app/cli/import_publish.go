@@ -50,6 +50,7 @@ type importer struct {
 	// waiting are the author's posts that were pending at the start, by their minute.
 	waiting   map[int64][]api.Post
 	otherRows rowsByMinute
+	follows   followList
 
 	mu    sync.Mutex
 	state importState
@@ -63,7 +64,7 @@ type heldRow struct {
 }
 
 func newImporter(peer importTarget, key, name string) *importer {
-	im := &importer{peer: peer, key: key, name: name, heldBack: map[archive.Fingerprint]heldRow{}}
+	im := &importer{peer: peer, key: key, name: name, follows: newFollowList(), heldBack: map[archive.Fingerprint]heldRow{}}
 	im.listings, _ = lru.New[int64, func() ([]api.Post, error)](importWorkers) // fails only for a size below 1
 	return im
 }
@@ -72,6 +73,8 @@ func newImporter(peer importTarget, key, name string) *importer {
 type importState struct {
 	// saved and deleted count posts, in whatever order they finished.
 	saved, deleted int
+	// followed and unfollowed are the follows among those.
+	followed, unfollowed int
 	// leftOut are those of which the network has, or may have, another version.
 	leftOut []leftOutPost
 	// replaced counts the earlier versions that were deleted.
@@ -118,7 +121,7 @@ func (im *importer) run(ctx context.Context, found *survey) error {
 			return false
 		}
 		im.update(func(s *importState) {
-			s.deleted--
+			s.deleted, s.unfollowed = s.deleted-1, s.unfollowed-followsIn(post)
 			delete(im.heldBack, row)
 		})
 		return true
@@ -169,7 +172,7 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 		case receipt.Held != "":
 			reason = "held; see 'murmur pending'"
 		case receipt.State == api.Saved:
-			im.update(func(s *importState) { s.saved++ })
+			im.update(func(s *importState) { s.saved, s.followed = s.saved+1, s.followed+followsIn(post) })
 			return nil
 		case receipt.State == api.Deleted && found.restores && len(p.older) == 0:
 			// A deleted id never comes back. The next free microsecond is the same on every run and device.
@@ -177,7 +180,7 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 			continue
 		case receipt.State == api.Deleted:
 			im.update(func(s *importState) {
-				if s.deleted++; p.draft.UnlessDeleted {
+				if s.deleted, s.unfollowed = s.deleted+1, s.unfollowed+followsIn(post); p.draft.UnlessDeleted {
 					im.heldBack[post.Fingerprint()] = heldRow{post.Time.Unix(), post.Place()}
 				}
 			})

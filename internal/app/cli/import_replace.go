@@ -18,8 +18,15 @@ var errCannotTell = api.Errorf(api.ErrUnavailable, "cannot tell what an earlier 
 
 // planFor looks at what the network has of a post.
 func (im *importer) planFor(ctx context.Context, found *survey, post archive.Record) (plan, error) {
+	minutes := minutesOf(post)
+	if key, isFollow := post.Followed(); isFollow {
+		if reason, err := im.whyNotFollow(ctx, key); reason != "" || err != nil {
+			return plan{leftOut: reason}, err
+		}
+		minutes = nil // their listings have no follows
+	}
 	var there []api.Post
-	for _, minute := range minutesOf(post) {
+	for _, minute := range minutes {
 		posts, err := im.postsAt(ctx, minute)
 		if err != nil {
 			return plan{}, err

@@ -27,7 +27,8 @@ type survey struct {
 	options archive.Options
 
 	posts    int
-	chosen   map[archive.Fingerprint]int // the posts, and where each first stands
+	follows  map[archive.Fingerprint]bool // those of the posts that are
+	chosen   map[archive.Fingerprint]int  // the posts, and where each first stands
 	leftOut  map[archive.Reason]int
 	problems map[archive.Reason][]string // the first few
 	cautions []string
@@ -57,6 +58,7 @@ func (f importFlags) survey(ctx context.Context, path string, notes io.Writer) (
 	s := &survey{
 		path: path, options: options, isNewest: f.newest, despiteDeletes: f.despiteDeletes, restores: f.restore,
 		leftOut: map[archive.Reason]int{}, problems: map[archive.Reason][]string{}, signers: map[string]bool{},
+		follows: map[archive.Fingerprint]bool{},
 	}
 	options.Warn = s.warn
 	digest := sha256.New()
@@ -69,6 +71,7 @@ func (f importFlags) survey(ctx context.Context, path string, notes io.Writer) (
 	})
 	s.chosen = selection.Settle(s.leftOut)
 	s.posts = len(s.chosen)
+	maps.DeleteFunc(s.follows, func(row archive.Fingerprint, _ bool) bool { _, chosen := s.chosen[row]; return !chosen })
 	fmt.Fprintln(digest, s.posts)
 	s.digest = digest.Sum(nil)
 	switch bad := s.leftOut[archive.Unreadable]; {
@@ -106,6 +109,9 @@ func (s *survey) add(record archive.Record, digest io.Writer) {
 	if record.Native != nil && record.Author != "" {
 		s.signers[strings.Clone(record.Author)] = true
 	}
+	if _, isFollow := record.Followed(); isFollow {
+		s.follows[record.Fingerprint()] = true
+	}
 	if record.Shortened {
 		s.shortened++
 	}
@@ -122,7 +128,7 @@ func (s *survey) warn(caution string) {
 }
 
 func (s *survey) describe(notes io.Writer) {
-	fmt.Fprintf(notes, "Found %s to publish.\n", count(s.posts, "post"))
+	fmt.Fprintf(notes, "Found %s to publish.\n", countRecords(s.posts, len(s.follows)))
 	for _, reason := range slices.Sorted(maps.Keys(s.leftOut)) {
 		fmt.Fprintf(notes, "Left out: %d %s.\n", s.leftOut[reason], reason)
 		for _, problem := range s.problems[reason] {

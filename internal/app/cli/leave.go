@@ -70,7 +70,7 @@ func (s *session) purge(ctx context.Context, author api.Peer, request api.Purge)
 }
 
 func (s *session) deleteMany(ctx context.Context, author api.Peer, request api.Purge, yes bool) error {
-	which := "every post of this identity"
+	which := "every post and follow of this identity"
 	if !request.All {
 		which = fmt.Sprintf("the posts of the import %q", request.Import)
 	}
@@ -135,7 +135,7 @@ With --key there is no secret on the peer, and the file is left alone.`,
 		if author != api.Peer(s.peer) {
 			return s.leaveWithKey(ctx, author, *yes)
 		}
-		if err := s.confirm(ctx, *yes, fmt.Sprintf("This deletes every post of the identity %q, its profile and its secret, for good.", *as)); err != nil {
+		if err := s.confirm(ctx, *yes, fmt.Sprintf("This deletes every post and follow of the identity %q, its profile and its secret, for good.", *as)); err != nil {
 			return err
 		}
 		receipt, err := s.leave(ctx, *as)
@@ -218,7 +218,7 @@ func (s *session) removeEveryName(ctx context.Context, as string) error {
 }
 
 func (s *session) leaveWithKey(ctx context.Context, author api.Peer, yes bool) error {
-	if err := s.confirm(ctx, yes, "This deletes every post of the key, and its profile, for good."); err != nil {
+	if err := s.confirm(ctx, yes, "This deletes every post and follow of the key, and its profile, for good."); err != nil {
 		return err
 	}
 	receipt, removal, err := s.withdraw(ctx, author, api.Purge{All: true})

@@ -137,7 +137,7 @@ func deleteCommand() *cobra.Command {
 	}
 	as, yes := asFlag(cmd), yesFlag(cmd)
 	var many api.Purge
-	cmd.Flags().BoolVar(&many.All, "all", false, "delete every post of the identity")
+	cmd.Flags().BoolVar(&many.All, "all", false, "delete every post and follow of the identity")
 	cmd.Flags().StringVar(&many.Import, "import", "", "delete the posts of the import with this `name`; see 'murmur imports'")
 	cmd.MarkFlagsMutuallyExclusive("all", "import")
 	return withAuthor(cmd, func(ctx context.Context, s *session, author api.Peer, args []string) error {
