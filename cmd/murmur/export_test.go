@@ -103,3 +103,27 @@ func TestAnExportUndoesAThiefsDeletesAndPurge(t *testing.T) {
 		t.Errorf("a search finds %s", found)
 	}
 }
+
+func TestAnExportBringsFollowsBackAfterAPurgeAndToAnotherNetwork(t *testing.T) {
+	t.Parallel()
+	here, peer := memberOfNewNetwork(t)
+	friend, err := peer.CreateIdentity(t.Context(), "friend", "")
+	check(t, err)
+	here.run(0, "saved", "follow", friend.Key)
+	_, err = localnet.PublishAndWait(t.Context(), peer, api.Draft{Text: "no follow", Labels: []string{api.FollowsLabel}})
+	check(t, err)
+	const both = "1 post and 1 follow"
+	file := filepath.Join(t.TempDir(), "posts.jsonl")
+	check(t, os.WriteFile(file, []byte(here.run(0, "Exported "+both, "export")), 0o600))
+	here.run(0, "1 followed already", "import", file)
+	here.run(0, "deleted", "delete", "--all", "--yes")
+	here.run(0, "Nobody is followed", "follow")
+	here.run(0, "imported "+both, "import", "--restore", file)
+	here.run(0, friend.Key, "follow")
+
+	there, _ := memberOfNewNetwork(t)
+	there.run(0, "Follow "+friend.Key, "import", "--dry-run", file)
+	there.typing(here.run(0, "", "identity", "export")).run(0, "", "identity", "import", "default")
+	there.run(0, "imported "+both, "import", file)
+	there.run(0, friend.Key, "follow")
+}

@@ -498,7 +498,7 @@ paths:
   /v1/export:
     get:
       operationId: export
-      summary: Get all of an identity's saved posts, newest first
+      summary: Get all of an identity's saved posts, newest first, and then the records of its follows
       description: If the network fails it halfway, the connection is broken, so that the reply cannot pass for whole.
       parameters:
         - {name: as, in: query, description: "A local identity, or any key", schema: {type: string}}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 
+	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/text"
 )
 
@@ -26,10 +27,21 @@ var errExportPartial = Errorf(ErrUnavailable, "too few replicas answer, so the e
 
 var errExportLost = Errorf(ErrUnavailable, "the export has all that is left, but the network may have lost some posts")
 
-// Export writes an identity's saved posts as JSON lines, newest first, and returns their number.
-// as is a local name, or any key. After an error the lines are true, but may not be all.
-func Export(ctx context.Context, peer Peer, as string, w io.Writer) (posts int, err error) {
-	var lost error
+// Export writes an identity's saved posts as JSON lines, newest first, and then the records of its follows. It returns
+// the number of lines. as is a local name, or any key. After an error the lines are true, but may not be all.
+func Export(ctx context.Context, peer Peer, as string, w io.Writer) (lines int, err error) {
+	err = EachExported(ctx, peer, as, func(post Post) error {
+		err := WriteExported(w, post)
+		if err == nil {
+			lines++
+		}
+		return err
+	})
+	return lines, err
+}
+
+// EachExported passes on what Export writes, until each fails.
+func EachExported(ctx context.Context, peer Peer, as string, each func(Post) error) (lost error) {
 	search := func(ctx context.Context, request Request) (Answer[Post], error) {
 		request.As = as
 		answer, err := peer.Search(ctx, request)
@@ -38,23 +50,29 @@ func Export(ctx context.Context, peer Peer, as string, w io.Writer) (posts int, 
 		}
 		return answer, err
 	}
-	request := Request{Query: "from:me", Unmuted: true}
-	for page, err := range wholePages(ctx, search, request, exportPatience, errExportPartial) {
-		if err != nil {
-			return posts, err
-		}
-		for _, post := range page {
-			as = post.Author // a name may be removed, or go to another key, before the next page
-			if err := writeExported(w, post); err != nil {
-				return posts, err
+	for _, set := range []string{"", FollowsLabel} {
+		request := Request{Query: strings.TrimSpace("from:me " + set), Unmuted: true}
+		for page, err := range wholePages(ctx, search, request, exportPatience, errExportPartial) {
+			if err != nil {
+				return err
 			}
-			posts++
+			for _, post := range page {
+				as = post.Author // a name may be removed, or go to another key, before the next page
+				// Any post may have a set's label.
+				if posting.SetOf(post.Text, post.Labels) != set {
+					continue
+				}
+				if err := each(post); err != nil {
+					return err
+				}
+			}
 		}
 	}
-	return posts, lost
+	return lost
 }
 
-func writeExported(w io.Writer, post Post) error {
+// WriteExported writes one line of an export.
+func WriteExported(w io.Writer, post Post) error {
 	var line strings.Builder
 	encoder := json.NewEncoder(&line)
 	encoder.SetEscapeHTML(false)

@@ -10,7 +10,7 @@ It is a second [set of keys](sets-of-keys.md), `has:follows`, beside that of mut
 
 - **A private list,** encrypted to its owner, would hide whom you follow from everyone but the replicas that you read. But then nobody's follows could vouch for anyone. The list is public, and the command and the page say so. The page asks before the first follow.
 - **A stored copy,** as for mutes, would let a timeline begin offline, where it can find nothing anyway. Copies are kept in memory only. A timeline takes one of up to 5 s, and is `partial` and empty without it, as for a username whose shard is missing.
-- **The cost of reuse:** a purge of all posts takes the follows with it, and a change reads the whole list twice.
+- **The cost of reuse:** a purge of all posts takes the follows with it, so [an export has them](../bugs/imports/export-lacks-follows.md), and a change reads the whole list twice.
 
 ## Whom your follows follow
 

@@ -10,14 +10,17 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/keyset"
+	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
 func exportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "export",
-		Short: "Print all your posts, as JSON lines that 'murmur import' reads",
-		Long: `Print all your saved posts, from whichever device, as JSON lines that 'murmur import' reads.
-Each has its signature. Your secret is not among them: see 'murmur identity export'.`,
+		Short: "Print all your posts and follows, as JSON lines that 'murmur import' reads",
+		Long: `Print all your saved posts and follows, from whichever device, as JSON lines that
+'murmur import' reads. Each has its signature. Your secret is not among them:
+see 'murmur identity export'.`,
 		Example: "  murmur export > posts.jsonl",
 		Args:    cobra.NoArgs,
 	}
@@ -29,11 +32,19 @@ Each has its signature. Your secret is not among them: see 'murmur identity expo
 			return err
 		}
 		out := bufio.NewWriter(s.out)
-		posts, err := api.Export(ctx, author, *as, out)
+		var posts, follows int
+		err = api.EachExported(ctx, author, *as, func(post api.Post) error {
+			if posting.SetOf(post.Text, post.Labels) == "" {
+				posts++
+			} else {
+				follows += len(keyset.Record{Payload: post.Payload}.Keys())
+			}
+			return api.WriteExported(out, post)
+		})
 		if err = errors.Join(err, out.Flush()); err != nil {
 			return shownError{fmt.Errorf("stopped after %s: %w", count(posts, "post"), err)}
 		}
-		fmt.Fprintf(s.notes, "Exported %s.\n", count(posts, "post"))
+		fmt.Fprintf(s.notes, "Exported %s.\n", countRecords(posts+follows, follows))
 		if pending > 0 {
 			fmt.Fprintf(s.notes, "It may lack %s not yet saved; see 'murmur pending'.\n", count(pending, "post"))
 		}

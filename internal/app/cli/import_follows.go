@@ -25,10 +25,6 @@ type followList struct {
 	had, offered map[posting.Key]bool
 }
 
-func newFollowList() followList {
-	return followList{turn: make(chan struct{}, 1), offered: map[posting.Key]bool{}}
-}
-
 // whyNotFollow returns "" if a key is to be offered.
 func (im *importer) whyNotFollow(ctx context.Context, key posting.Key) (archive.Reason, error) {
 	list := &im.follows

@@ -36,10 +36,8 @@ func newFollower(t *testing.T, w *world.World) follower {
 	w.Save(f.peer, api.Draft{Labels: []string{api.FollowsLabel}, Payload: pack})
 	time.Sleep(time.Minute)
 	var lines bytes.Buffer
-	for _, post := range world.Must(f.peer.Search(w.Ctx, api.Request{Query: "from:me " + api.FollowsLabel})).Results {
-		f.key = post.Author
-		world.Must(0, printJSON(&lines, api.Exported{Format: api.ExportFormat, Post: post}))
-	}
+	world.Must(api.Export(w.Ctx, f.peer, "", &lines))
+	f.key = world.Must(f.peer.Identities(w.Ctx))[0].Key
 	world.Must(0, os.WriteFile(f.file, lines.Bytes(), 0o600))
 	return f
 }
@@ -79,6 +77,19 @@ func TestAnImportRestoresTheFollowsThatAPurgeTook(t *testing.T) {
 		f.importing(importFlags{restore: true}, len(f.follows), f.follows)
 		f.importing(importFlags{restore: true}, 0, f.follows)
 		f.importing(importFlags{}, 0, f.unfollowFirstAndLast())
+	})
+}
+
+func TestAnImportFillsAListOfFollowsNoFurtherThanItsBound(t *testing.T) {
+	world.InWorld(t, 6, 1000, func(t *testing.T, w *world.World) {
+		f := newFollower(t, w)
+		im := newImporter(f.peer, f.key, "again")
+		for i := len(f.follows); i <= api.MaxFollows; i++ {
+			reason := world.Must(im.whyNotFollow(w.Ctx, posting.Key{0, byte(i), byte(i >> 8)}))
+			if (reason == tooManyFollows) != (i == api.MaxFollows) {
+				t.Fatalf("after %d follows: %q", i, reason)
+			}
+		}
 	})
 }
 

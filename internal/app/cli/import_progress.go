@@ -97,7 +97,8 @@ func (s importState) remark(notes io.Writer, heldBack []string) {
 		fmt.Fprintf(notes, "Replaced: %s from an earlier import.\n", count(s.replaced, "older version"))
 	}
 	if s.deleted > 0 {
-		fmt.Fprintf(notes, "Not brought back: %s with the time of one that you deleted.\n", countRecords(s.deleted, s.unfollowed))
+		fmt.Fprintf(notes, "Not brought back: %s with the time of one that you deleted.\n",
+			countRecords(s.deleted, s.unfollowed))
 	}
 	for _, place := range heldBack[:min(len(heldBack), maxListedProblems)] {
 		fmt.Fprintln(notes, "  "+text.Printable(place))

@@ -16,6 +16,7 @@ import (
 	"github.com/murmur-search/murmur/internal/app/archive"
 	"github.com/murmur-search/murmur/internal/app/httpapi"
 	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
 const (
@@ -64,7 +65,8 @@ type heldRow struct {
 }
 
 func newImporter(peer importTarget, key, name string) *importer {
-	im := &importer{peer: peer, key: key, name: name, follows: newFollowList(), heldBack: map[archive.Fingerprint]heldRow{}}
+	im := &importer{peer: peer, key: key, name: name, heldBack: map[archive.Fingerprint]heldRow{}}
+	im.follows = followList{turn: make(chan struct{}, 1), offered: map[posting.Key]bool{}}
 	im.listings, _ = lru.New[int64, func() ([]api.Post, error)](importWorkers) // fails only for a size below 1
 	return im
 }

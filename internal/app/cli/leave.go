@@ -135,7 +135,8 @@ With --key there is no secret on the peer, and the file is left alone.`,
 		if author != api.Peer(s.peer) {
 			return s.leaveWithKey(ctx, author, *yes)
 		}
-		if err := s.confirm(ctx, *yes, fmt.Sprintf("This deletes every post and follow of the identity %q, its profile and its secret, for good.", *as)); err != nil {
+		const warning = "This deletes every post and follow of the identity %q, its profile and its secret, for good."
+		if err := s.confirm(ctx, *yes, fmt.Sprintf(warning, *as)); err != nil {
 			return err
 		}
 		receipt, err := s.leave(ctx, *as)
@@ -218,7 +219,8 @@ func (s *session) removeEveryName(ctx context.Context, as string) error {
 }
 
 func (s *session) leaveWithKey(ctx context.Context, author api.Peer, yes bool) error {
-	if err := s.confirm(ctx, yes, "This deletes every post and follow of the key, and its profile, for good."); err != nil {
+	const warning = "This deletes every post and follow of the key, and its profile, for good."
+	if err := s.confirm(ctx, yes, warning); err != nil {
 		return err
 	}
 	receipt, removal, err := s.withdraw(ctx, author, api.Purge{All: true})

@@ -24,7 +24,7 @@ export async function drawLeaving(identity, removeProfile, signal) {
     ...imports.filter((one) => !isOwn && one.key === key).map((one) => ({
       label: `the import “${one.name}” (${count(one.posts, "post")})`, verb: "Delete", about: forGood, act: (line) => purge(line, { import: one.name, as: key }),
     })),
-    { label: "all your posts", verb: "Delete", about: forGood, act: (line) => (isOwn ? deleteEach(line, identity) : purge(line, { all: true, as: key })) },
+    { label: "all your posts", verb: "Delete", about: `${forGood} Your follows go too.`, act: (line) => (isOwn ? deleteEach(line, identity) : purge(line, { all: true, as: key })) },
     { label: "your profile", verb: "Remove", about: "Nobody will find you by name. Your posts stay.", act: (line) => removeProfile(line, identity) },
     isOwn ? {
       label: "the key from this tab",

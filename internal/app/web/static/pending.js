@@ -26,6 +26,7 @@ const holds = {
   version: "is held, since the post may be a later edit of one that you deleted",
   profile: "is held, since another device has changed the same field, or removed the profile",
 };
+const editHolds = { version: "is held, since another device has edited the post too, and the clocks cannot tell which came last" };
 const confirmations = { post: "Publish", edit: "Save", delete: "Delete", profile: "Save", purge: "Delete" };
 const moment = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
@@ -58,7 +59,7 @@ function row(write) {
   return element("li", { tabindex: -1 },
     element("span", { class: "about" },
       element("span", { class: "text", dir: "auto" }, describe(write)),
-      element("span", { class: "detail" }, `${kinds[kind]} by ${as || fingerprint(key)}, ${moment.format(new Date(since))}; ${holds[held] ?? waits[waiting]}`)),
+      element("span", { class: "detail" }, `${kinds[kind]} by ${as || fingerprint(key)}, ${moment.format(new Date(since))}; ${(kind === "edit" && editHolds[held]) || (holds[held] ?? waits[waiting])}`)),
     ...(held ? [button(confirmations[kind], unlessDoubled(() => confirm(write)))] : []),
     write.cancellable ? button("Cancel", unlessDoubled(() => cancel(write))) : element("span", { class: "detail" }, "Already sent"));
 }
