@@ -15,6 +15,9 @@ import (
 
 // runUntil takes the steps of the job's course up to one. It reports false if the job is stopped first.
 func (j *job) runUntil(goal step) bool {
+	if !j.isDuty() {
+		defer j.Written(j.record)
+	}
 	var last report
 	for s := resting; s != goal; s = j.next(s, last, time.Now()) {
 		if j.ctx.Err() != nil && s != finishing {
@@ -33,7 +36,7 @@ func (j *job) take(s step, last report) (r report) {
 	case preparing:
 		r.err = j.prepare()
 	case admitting:
-		r = j.admitInTurn()
+		r = j.holdIfContested(j.admitInTurn())
 	case committing:
 		r.err = j.commit()
 	case noting:
@@ -56,6 +59,7 @@ func (j *job) take(s step, last report) (r report) {
 		if r.err = j.holdIfLost(); r.err != nil {
 			break
 		}
+		j.dropEarlierGuesses()
 		if r.err = j.unlessDropped(j.finish); r.err != nil && j.ctx.Err() == nil {
 			j.Log.Warn("cannot record the end of a write", "error", r.err)
 		}
