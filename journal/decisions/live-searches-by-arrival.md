@@ -71,8 +71,9 @@ The 48 lanes of a breaking event would make 600, which is 40 kB a second for eac
 Changes in a range that was handed over go to its children or its many lanes, and the home's log never has them. A stream without relays watches the children in which it holds posts.
 For the rest, each reply names the last date that was handed over, and the stream says `skipped` for what its passes do not reach. In a flare, which has both lanes and a crowd, deletes are as late as before.
 
+A home now also [lists the writes that it redirects](../bugs/live-searches/late-posts-behind-hand-overs.md), which leaves only the many lanes that writers reach without it.
+
 | Weighed | Why not |
 |---|---|
 | Lanes pass tombstones on to the home | If 5% of 1,500 posts a second are deleted, that is 10 kB a second from each holder to each of six roots, and to every follower three times. A follower was shown only one in 75 of those posts. |
-| The home logs the writes that it redirects | Nearly free, and it covers children. But writers skip the home for lanes of the last ten minutes, which is where a flare's deletes are. |
 | Roots look at the posts that they have served, and log the tombstones | The right amount: 20 posts a second. But roots serve different samples, so a relay must read the logs of just the parents whose pages it has mixed. That is the one to try. |

@@ -72,10 +72,11 @@ func (r *Replica) listChanges(
 	}
 	reply.EndAt(reach, request)
 	now, work := r.Clock.Now(), listingWork
-	return r.Store.View(func(tx store.Reader) error {
+	isFull := func() bool { return reply.IsFull() || work <= 0 }
+	err = r.Store.View(func(tx store.Reader) error {
 		listHanded(tx, s, reply, now)
 		for _, a := range arrivals {
-			if reply.IsFull() || work <= 0 {
+			if isFull() {
 				reply.EndAt(a.age, request)
 				break
 			}
@@ -86,23 +87,43 @@ func (r *Replica) listChanges(
 			case isWidth(id): // which the reply names as it is
 			case len(value.Record()) == 0 || s.Content() != shard.Posts:
 				reply.IDs = append(reply.IDs, posting.ID{})
-			case !matcher.Concerns(id):
-			case posting.KindOf(value.Record()) == posting.Tombstone:
-				reply.Tombstones = append(reply.Tombstones, bytes.Clone(value.Record()))
-			case posting.IsEdit(value.Record()): // a stream may have given an earlier version
-				if edit, err := posting.Parse(value.Record()); err == nil {
-					reply.Tombstones = append(reply.Tombstones, edit.Retraction().Raw)
-				}
-				fallthrough
-			case !isPrompt || !request.LateOnly:
-				matches, spent := matcher.WeighStored(value)
-				if work -= entryWork + spent; matches {
-					reply.IDs = append(reply.IDs, id)
-				}
+			default:
+				work -= listChange(reply, matcher, id, value, !isPrompt || !request.LateOnly)
 			}
 		}
 		return nil
 	})
+	if !s.IsHome() || s.Content() != shard.Posts || reply.Handed == 0 {
+		return err
+	}
+	for _, sent := range r.redirects.list(s, request.Span()) {
+		if isFull() {
+			break // which is no gap, since Handed owns up to their dates
+		}
+		work -= listChange(reply, matcher, sent.id, sent.value, true)
+	}
+	return err
+}
+
+// listChange adds a tombstone, an edit's retraction and, if posts are wanted, the ID of a match.
+func listChange(reply *wire.Watching, matcher *shard.Matcher, id posting.ID, value shard.Value, posts bool) text.Work {
+	switch {
+	case !matcher.Concerns(id):
+	case posting.KindOf(value.Record()) == posting.Tombstone:
+		reply.Tombstones = append(reply.Tombstones, bytes.Clone(value.Record()))
+	case posting.IsEdit(value.Record()): // a stream may have given an earlier version
+		if edit, err := posting.Parse(value.Record()); err == nil {
+			reply.Tombstones = append(reply.Tombstones, edit.Retraction().Raw)
+		}
+		fallthrough
+	case posts:
+		matches, spent := matcher.WeighStored(value)
+		if matches {
+			reply.IDs = append(reply.IDs, id)
+		}
+		return entryWork + spent
+	}
+	return 0
 }
 
 func isWidth(id posting.ID) bool {

@@ -115,6 +115,7 @@ type Replica struct {
 	displaced displacements
 	visits    visits
 	watchers  watchers
+	redirects redirects
 	migration *migration
 
 	// mu guards what follows, and the partners' fields.

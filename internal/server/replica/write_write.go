@@ -171,6 +171,7 @@ func (r *Replica) write(ctx context.Context, w *wire.Write, record *posting.Reco
 	if written := r.consider(ctx, w.Shard, w.Shard.OrderOf(record.ID), w.Hinted, w.Insists, held); written.Outcome != wire.Wanted {
 		if written.Outcome == wire.Redirected {
 			r.handovers.noteRedirected(&entry)
+			r.logRedirect(entry, w.Pass, written.Handovers)
 		}
 		return r.withUncleared(written, entry), nil
 	}

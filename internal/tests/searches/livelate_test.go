@@ -76,6 +76,29 @@ func TestAStreamGivesLatePostsAndDeletesInLanesBelowItsNewestThousand(t *testing
 	})
 }
 
+// The stream no longer watches those lanes, nor holds any of their posts.
+func TestAStreamGivesLatePostsAndDeletesInLanesOfLongAgo(t *testing.T) {
+	Long(t)
+	InWorld(t, 8, 10000, func(t *testing.T, w *World) {
+		author := w.Peers[0]
+		s := w.Watch(w.Phone(), "#tide")
+		sleepUntilEpochEndsIn(25 * time.Second)
+		posts := flare(w)
+		time.Sleep(wire.LanesWatchedFor)
+		posts = append(posts, w.PublishAround(nil, 1100, 200*time.Millisecond, tide)...)
+		time.Sleep(12 * time.Minute)
+		late := w.Save(author, api.Draft{Text: "#tide, late", Time: posts[60].Time.Add(time.Millisecond)})
+		deleteAll(w, author, posts[60:61])
+		time.Sleep(Due)
+		s.Mu.Lock()
+		defer s.Mu.Unlock()
+		given, kept := slices.Contains(s.Shown, late.ID), slices.Contains(s.Shown, posts[60].ID)
+		if !given || kept || len(s.Shown) != len(posts) {
+			t.Errorf("it shows %d of %d posts; the late one: %v, the deleted one: %v", len(s.Shown), len(posts), given, kept)
+		}
+	})
+}
+
 func TestAStreamFindsWhatCameJustBeforeAllItsHoldersLostTheirLogs(t *testing.T) {
 	whileResting(t, 0, func(_ *testing.T, r resting, _ *sync.Map) {
 		Offline(r.phone, true)
