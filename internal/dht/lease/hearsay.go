@@ -5,31 +5,40 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/base/ring"
 )
 
 // Invented peers answer no roll call, so whoever takes on a set of them is in doubt for a day.
 
-// seconded leaves out those that list a set which no other does, for as long as the rest may do.
-// The first report is the peer's own.
+// seconded leaves out those that list a set which no other does, or peers that two liars can have invented, for as
+// long as the rest may do. The first report is the peer's own.
 func (s *State) seconded(all []Report, stuck time.Duration) []Report {
 	reports := slices.DeleteFunc(slices.Clone(all), func(r Report) bool { return r.VoteOnly })
-	kept := reports[:1:1]
-	for _, r := range reports[1:] {
-		alone := func(set Set) bool {
+	isSeconded := func(r Report) bool {
+		return !slices.ContainsFunc(r.sets(), func(set Set) bool {
 			return !set.sameReplicas(s.Named) && !slices.ContainsFunc(reports, func(other Report) bool {
 				return other.From != r.From && (covers(other.Open, set) || covers(other.Forced, set) || other.lists(set))
 			})
-		}
-		if !slices.ContainsFunc(r.sets(), alone) {
-			kept = append(kept, r)
-		}
+		})
+	}
+	keep := func(which func(Report) bool) []Report {
+		return append(reports[:1:1], slices.DeleteFunc(slices.Clone(reports[1:]), func(r Report) bool { return !which(r) })...)
+	}
+	isSure := s.realPeers(all, ring.Quorum)
+	kept := keep(func(r Report) bool { return isSeconded(r) && isSure(slices.Concat(r.sets()...)) })
+	if !slices.ContainsFunc(kept, rooted) {
+		// The rest have leases by themselves, and so are never stuck. But with no past they cannot be fenced, and save nothing.
+		isReal := s.realPeers(all, 2)
+		kept = keep(func(r Report) bool { return isSeconded(r) || r.Rooted && isReal(slices.Concat(r.sets()...)) })
 	}
 	tooManyToBeLiars := len(reports)-len(kept) >= s.Named.Replicas().Majority()
 	if tooManyToBeLiars || stuck >= Suspicion {
-		return withoutStrangers(reports, s.realPeers(all))
+		return withoutStrangers(reports, isSure)
 	}
 	return kept
 }
+
+func rooted(r Report) bool { return r.Rooted }
 
 // withoutStrangers takes those who list strangers for newcomers, with a copy but no past and so no vote on it. If such
 // a set is a true one, another's past leads to it: through a voter of the set before it, or by a roll call.
@@ -41,18 +50,17 @@ func withoutStrangers(reports []Report, isReal func(Set) bool) []Report {
 			vetted[i].History = History{Proven: r.Proven, Active: r.Active, ProvenIn: r.ProvenIn}
 		}
 	}
-	rooted := func(r Report) bool { return r.Rooted }
 	if slices.ContainsFunc(reports, rooted) && !slices.ContainsFunc(vetted, rooted) {
 		return reports
 	}
 	return vetted
 }
 
-// realPeers returns whether a set has only peers that no one liar can have invented: they are in the peer's own
-// sets, or have reported, or are listed by two members of those sets.
-func (s *State) realPeers(reports []Report) func(Set) bool {
+// realPeers returns whether a set has only peers that too few liars cannot have invented: they are in the peer's own
+// sets, or have reported, or are listed by enough members of those sets.
+func (s *State) realPeers(reports []Report, enough int) func(Set) bool {
 	own := slices.Concat(append(s.sets(), s.Named)...)
-	known, listedBy := map[peerid.ID]bool{}, map[peerid.ID]peerid.ID{}
+	known, listedBy := map[peerid.ID]bool{}, map[peerid.ID][]peerid.ID{}
 	for _, p := range own {
 		known[p.ID] = true
 	}
@@ -61,8 +69,10 @@ func (s *State) realPeers(reports []Report) func(Set) bool {
 			continue
 		}
 		for _, p := range slices.Concat(r.sets()...) {
-			other, listed := listedBy[p.ID]
-			known[p.ID], listedBy[p.ID] = known[p.ID] || listed && other != r.From, r.From
+			if !known[p.ID] && !slices.Contains(listedBy[p.ID], r.From) {
+				listedBy[p.ID] = append(listedBy[p.ID], r.From)
+				known[p.ID] = len(listedBy[p.ID]) >= enough
+			}
 		}
 	}
 	return func(set Set) bool {

@@ -149,7 +149,7 @@ func (s *State) demands(self Self, reports []Report, stuck time.Duration) []dema
 	}
 	if s.MayLackSets() && self.Ousted {
 		demands = append(demands, demand{
-			named: s.Named, in: voted, heldTo: heldTo, mayOwe: s.realPeers(reports), incurs: true, lenient: true,
+			named: s.Named, in: voted, heldTo: heldTo, mayOwe: s.realPeers(reports, 2), incurs: true, lenient: true,
 		})
 	}
 	return demands

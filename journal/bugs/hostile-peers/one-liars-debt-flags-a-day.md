@@ -14,6 +14,6 @@ A doubt's date moves only with a new debt, or on the word of two.
 
 **Cost.** None was seen.
 
-**What is left.** Two liars second each other. One can name real members that are gone for good, if others list those too. A set that cannot re-form, and needs one liar's vote for 40 s, still owes what that lists.
+**What is left.** Two liars second each other, [except in a re-formed set](../cuts/lone-survivor-gives-no-past.md). One can name real members that are gone for good, if others list those too. A set that cannot re-form, and needs one liar's vote for 40 s, still owes what that lists.
 
 **Test.** `TestOneVoterCannotFlagARangeForADayAfterNaps`, `TestOneReplicasFalseDebtDoesNotOutlastACut`, `TestOneReplicaCannotKeepAGateFromGrantingAfterACut`, `TestALiarsSetIsNotOwedBesideHonestSetsThatOnlyOneLists`, `TestAPeerWhoseSetsAreNotBelievedClosesNoSet` and `TestADoubtIsDatedAnewOnlyOnTheWordOfTwo`.

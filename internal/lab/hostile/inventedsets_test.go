@@ -8,7 +8,6 @@ import (
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/dht/lease"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -51,9 +50,7 @@ func TestOneStandbyCannotStopAFencedRange(t *testing.T) {
 	inShrunkenNetwork(t, 18, func(w *world, near []*device) { w.check(w.saveAfterStandbysLied(near, 1)) })
 }
 
-// Each seconds the other, so the replicas take on the invented set. Nobody can ever fence its members.
-func TestKnownBugTwoStandbysStopAFencedRangeForGood(t *testing.T) {
-	inShrunkenNetwork(t, 18, func(w *world, near []*device) {
-		knownbug.Always(w.T, func() error { return w.saveAfterStandbysLied(near, 2) })
-	})
+// Each seconds the other. Nobody could ever fence the members of their set.
+func TestTwoStandbysCannotStopAFencedRange(t *testing.T) {
+	inShrunkenNetwork(t, 18, func(w *world, near []*device) { w.check(w.saveAfterStandbysLied(near, 2)) })
 }
