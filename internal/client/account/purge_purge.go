@@ -34,6 +34,8 @@ type purge struct {
 	// members are the posts of its import, or nil for all.
 	members map[posting.ID]bool
 	deleted *atomic.Int64
+	// counted has the IDs of those of this run, through all stages, since a holder that lags lists them again.
+	counted *sync.Map
 	// asking is set while it asks the network for the time, which a new request must not interrupt.
 	asking atomic.Bool
 	// replaced ends once the order has left this stage, or the peer stops.
@@ -91,7 +93,9 @@ func (ps *purges) set(id string, next *purge) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if last := ps.pending[id]; last != nil {
-		last.replace()
+		if last.replace(); next != nil {
+			next.counted = last.counted
+		}
 	}
 	if delete(ps.pending, id); next != nil {
 		ps.pending[id] = next
@@ -179,7 +183,7 @@ func (a *Account) resumePurges() {
 }
 
 func (a *Account) newPurge(tx store.Reader, order purgeOrder) *purge {
-	p := &purge{purgeOrder: order, members: membersOf(tx, order), deleted: &atomic.Int64{}}
+	p := &purge{purgeOrder: order, members: membersOf(tx, order), deleted: &atomic.Int64{}, counted: &sync.Map{}}
 	p.deleted.Store(int64(order.Deleted))
 	p.replaced, p.replace = context.WithCancel(a.purges.ctx)
 	return p

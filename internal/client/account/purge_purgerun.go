@@ -283,10 +283,12 @@ func (r *purgeRun) deleteBy(ctx context.Context, cutoff *posting.Record, ids []p
 func (r *purgeRun) note(id posting.ID, state api.State) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if state == api.Saved && r.states[id] != api.Saved {
+	if r.states[id] = state; state != api.Saved {
+		return
+	}
+	if _, before := r.counted.LoadOrStore(id, nil); !before {
 		r.deleted.Add(1)
 	}
-	r.states[id] = state
 }
 
 func (r *purgeRun) waiting() []posting.ID {
