@@ -54,14 +54,20 @@ func (r *Replica) take(
 			entries = append(entries, r.weighFinish(e, from.ID))
 		}
 	}
-	return last, len(entries), r.keepCopies(entries, fetched, of != nil && r.isBulk(entries, firstCopy))
+	return last, len(entries), r.keepCopies(entries, fetched, of != nil && r.isBulk(entries, t.at(of.Hi), firstCopy))
 }
 
 // isBulk reports whether copies are to be logged as a span. Every neighbour must then compare it before this peer
-// counts towards its lease again. So recent differences are logged by their tags, which the neighbours know.
-func (r *Replica) isBulk(copies []shard.Entry, firstCopy bool) bool {
-	now := r.Clock.Now()
+// counts towards its lease again. So what they have stored lately is logged by its tags, which they know.
+//
+// That is all that a peer lacks soon after a lease, however it is dated, except what it has drained. Otherwise a stream
+// of profiles or old posts would turn each comparison into a span, and each span into more comparisons.
+func (r *Replica) isBulk(copies []shard.Entry, in *stretch, firstCopy bool) bool {
+	now, wasLeased := r.Clock.Now(), in != nil && in.AsOf > 0 && r.Clock.Elapsed()-in.AsOf < loggedAge
 	return bulkAbove < quorum.Count(copies, func(e shard.Entry) bool {
+		if e.Record != nil && wasLeased {
+			return len(r.handoversAt(e.Shard, e.Shard.OrderOf(e.Record.ID))) > 0
+		}
 		return firstCopy || e.Record == nil || now.Sub(e.Record.ID.Time()).Abs() > loggedAge
 	})
 }

@@ -1,6 +1,6 @@
 # A busy range lost every lease, and saved nothing for a minute
 
-**Open,** with three causes fixed. **Found by** a storm on 100,000 peers (d9ae4380).
+**Open,** with four causes fixed. **Found by** a storm on 100,000 peers (d9ae4380).
 
 **How it showed.** Four of 50,000 ranges had no quorum for writes when the audit ended, 76 s after the traffic. In one, all five replicas were honest and awake, and all were `catching-up` from 58 s on, but for moments.
 None said `replicas_lost`. A replica that lacks votes says that within 25 s, so these probably had their votes and waited for copies. The run kept no logs, so that is an inference, and we do not know which shards lay there.
@@ -16,6 +16,7 @@ Three replicas freeze at 1, 8 and 16 s, and all wake at 30 s. From 40 s no repli
 | A partner's changes are one list for all its stretches. While any are unfetched its report counts nowhere, so the quiet ranges beside a busy one lapse too. | Open: `TestKnownBugOneUnfetchedPostEndsAReplicasLeasesOnQuietRanges` |
 | A replica without a lease still stores what writers send. Its fellows must copy that too before they have leases, though none of it was acknowledged. | No cause: it is far worse without. |
 | A copy of over eight entries is logged as a span, so every fellow must compare again. Replicas that had all the data then wait for each other. | Fixed: recent differences are logged by their tags. |
+| Records with old dates or none, such as profiles, were still logged as spans. While they keep coming, each comparison causes the next. | Fixed: see [below](#a-stream-of-undated-records). |
 | A caught liar whose entries cannot be fetched gives no report, so it is no witness. | Fixed: it counts without them. |
 
 ## Who pays for repair
@@ -54,7 +55,7 @@ The table is for the three naps, with Copying paying, on seeds 1, 2 and 3. The l
 
 **Why not every copy by tag.** A neighbour knows only the tags in its own log, of the last 6 minutes. It would fetch all of a newcomer's first copy back from the newcomer.
 The chosen rule has that cost only for a neighbour that has just restarted or made its own first copy, and only for the differences. We have not measured it.
-A record's age is read from its ID, so a page with over eight claims, profiles or deletes of old posts is still a span.
+A record's age was read from its ID, so a page with over eight claims, profiles or deletes of old posts was still a span.
 
 **A wrong guess.** We took the writes that a replica stores without a lease for a burden on its fellows. Without them, nothing was saved from 30 s to 130 s.
 Probably they are the cheapest way to catch up, since writers pay for them. They are also what keeps three hostile replicas from dropping a post.
@@ -74,7 +75,30 @@ But a poll gave a report only if its fetch succeeded or showed a new lie, and un
 
 Two naps beside two liars still stop the range for a while, since only one liar counts. No run stayed stuck as the storm's range did, so that may have a further cause.
 
+## A stream of undated records
+
+On 100,000 peers, three honest replicas stayed `catching-up` for a minute with no traffic. On 400,000 a range with no nap did so from its first second: its first replica kept its lease, the others had one now and then, and the ranges beside it were not listed as stuck.
+Neither run kept logs, so that the cause below was theirs is an inference.
+
+**Wrong guesses.** About 270 runs of 48 members with heavy naps, restarts and up to two liars all recovered within a minute, also with lanes, a shard of 30,000 posts, or floods of packets. So did a backlog of 200 entries a second, backdated posts, and the drain of a full shard.
+
+**Cause.** The storm's flooders go on when the traffic ends. They write new identities' profiles to the first honest replica at the place of a lane, and repair spreads those. The lanes are few, so the flooders on each grow with the network.
+The other replicas then always differ by more than eight records, none with a recent date. One comparison, as after a stall, logs a span. Every fellow compares that, finds such differences, and logs a span in turn.
+
+**Fix.** A member that had a lease under 3 minutes ago lacks only what was stored since, whatever its date. So it logs all copies by their tags, except records that it has handed over.
+
+Here 28 members have a range whose holders upload 250 kbit/s, and whose fifth replica forges. Three flooders send it 120 profiles a second, and two replicas nap for 8 to 22 s, from 10 and 20 s.
+
+| Seeds 3 to 11, one run each | Seconds of 80 in which some range has under three writers | Spans logged | Stuck for the last 20 s |
+|---|---|--:|--:|
+| Before | 47, 6, 10, 28, 56, 33, 50, 48, 9 | 233 | 4 |
+| After | 2, 6, 8, 28, 25, 37, 21, 5, 11 | 5 | 0 |
+
+The seconds that remain are want of upload: pulls are refused, and then end until the next poll. `TestAReplicaWithALeaseLogsOldRecordsThatItLackedByTheirTags` fails without the fix.
+
 ## What is left
+
+Replicas that restart together have had no lease, so such a stream may still keep them comparing. We have not tried that.
 
 The three naps still stop the range for up to about 45 s. Its sleepers return to the set while over 1,000 posts behind, and catch up little faster than new posts come.
 
