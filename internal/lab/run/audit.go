@@ -146,7 +146,10 @@ func (r *runner) auditReceipts() {
 		c := client{runner: r, peer: p.origin, auditing: true}
 		if session := p.origin.Session(); p.pending && session != nil && session.Generation == p.generation {
 			polls.Go(func() error {
-				r.rec.Add(c.poll(p.id))
+				// A stop would mark it as away, and so take every slow post out of the waits.
+				if poll := c.poll(p.id); r.ctx.Err() == nil {
+					r.rec.Add(poll)
+				}
 				return nil
 			})
 		}

@@ -102,6 +102,18 @@ func TestAnInterruptedRunLeavesASoundHistory(t *testing.T) {
 	}
 }
 
+func TestAnInterruptedRunTimesItsSlowPosts(t *testing.T) {
+	t.Parallel()
+	record, _, _ := runVirtually(t, small(t, "storm", "data=5", "load=20", "stalls=20%", "warmup=10s", "for=5m"), time.Minute)
+	late := func(p history.Poll) bool { return p.Own == history.Awake && p.Receipt.State == history.Saved }
+	if !slices.ContainsFunc(record.Polls, late) {
+		t.Fatal("no post was saved after its first reply")
+	}
+	if waits := report.New(record).SaveWaits(); waits.P95 <= 2100 {
+		t.Errorf("the slow posts are left out: %+v", waits.P95)
+	}
+}
+
 func TestThreeOldDisksCostAFlagAndNoSilentGap(t *testing.T) {
 	t.Parallel()
 	r := mustPass(t, small(t, "faults", "peers=16", "data=10", "load=40", "for=1m", "faults=disk-old-three", "beyond=on", "fault-gap=1m"))
