@@ -40,6 +40,7 @@ type Call struct {
 	To       int    // the lab's number for the peer, or -1 for an address that none has
 	From     time.Duration
 	Answered time.Duration // zero if no reply had come when the search ended
+	Ended    time.Duration // answered or given up; zero if it was still running
 	Sends    int           // zero if it was still running
 	Busy     bool
 	// Trip is what the two access links add to a round trip, and Sending what bytes added to the last packet of the reply.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -79,7 +80,8 @@ func lastAnswered(calls []Call, until time.Duration) (last Call) {
 
 func silentAt(calls []Call, at time.Duration) (peers []int32) {
 	for _, c := range calls {
-		if c.From+computing < at && (c.Answered == 0 || c.Answered > at) && !slices.Contains(peers, int32(c.To)) {
+		end := cmp.Or(c.Answered, c.Ended, at)
+		if c.From+computing < at && end+computing >= at && !slices.Contains(peers, int32(c.To)) {
 			peers = append(peers, int32(c.To))
 		}
 	}

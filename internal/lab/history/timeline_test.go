@@ -30,8 +30,11 @@ func TestATimelineFollowsTheCriticalPath(t *testing.T) {
 }
 
 func TestAWaitWithNoCallOutIsAPause(t *testing.T) {
-	got := timelineOf([]Call{{Method: "read", From: 30 * ms, Answered: 80 * ms, Sends: 1, Trip: 50 * ms}}, 80*ms)
-	if want := ([]time.Duration{FirstRead: 50 * ms, Pause: 30 * ms}); !slices.Equal(got.Spent, want) {
+	got := timelineOf([]Call{
+		{Method: "read", From: 30 * ms, Answered: 80 * ms, Sends: 1, Trip: 50 * ms},
+		{Method: "read", From: 30 * ms, Ended: 80 * ms, Sends: 1}, // given up
+	}, 200*ms)
+	if want := ([]time.Duration{FirstRead: 50 * ms, Pause: 150 * ms}); !slices.Equal(got.Spent, want) {
 		t.Errorf("got %v, want %v", got.Spent, want)
 	}
 }

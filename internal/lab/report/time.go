@@ -174,7 +174,7 @@ func (t tracer) describeSilent(searches []*check.Outcome) string {
 	return strings.Join(parts, ", ")
 }
 
-// peerTimeTable covers honest peers during the traffic, while they did not nap.
+// peerTimeTable covers honest peers during the traffic, while they did not nap, unless that left only time for a burst.
 func (r *Report) peerTimeTable() table {
 	type usage struct{ bytes, syncing, span Number }
 	peers, napping := map[int32]usage{}, struckBy(r.record, history.Nap)
@@ -197,7 +197,7 @@ func (r *Report) peerTimeTable() table {
 		add := func(name string, unit Unit, of func(usage) Number) {
 			var all []Number
 			for peer, u := range peers {
-				if chosen[peer] {
+				if chosen[peer] && u.span >= Number(uploadWindow.Seconds()) {
 					all = append(all, of(u)/u.span)
 				}
 			}
