@@ -1,0 +1,75 @@
+# Where the time goes
+
+The main job at full size: the storm on 400,000 peers, with 30,000 searches and 5,000 posts a second, and a flare of 12,000 and 1,500 more from second 15 on. [The lab's `time.txt`](../../docs/verify/lab.md#where-the-time-goes) has the method.
+
+**A typical search is within twice its limit, and the slowest 1% are at three times theirs.** The quick ones wait for links. The slow ones wait for the 1% of members that have used up their upload, and for the further rounds that follow.
+
+## The first table
+
+This is bd58d320 with seed 9501, on 102 machines of 8 cores, with [the storm's command](../../docs/verify/performance.md#the-storm). It is one run, valid in every stage, with the clock slowed 27 times. All 1,781,142 timed answers were checked, and none had a silent gap.
+It was stopped 2 s after its 45 s of traffic, so it has no audit. Stores began with 20 posts a peer, not 375.
+
+| How long | Half | 90% | 99% | The last | Limit: half, 99% |
+|---|--:|--:|--:|--:|--:|
+| A search has its first route, ms | 63 | 100 | 154 | 1,243 | |
+| Its first page | 101 | 166 | 304 | 1,330 | |
+| **Its answer** | **153** | **267** | **649** | **1,756** | **96, 219** |
+| Before the flare | 154 | 243 | 486 | 1,753 | |
+| In the flare's first 3 s | 171 | 374 | 998 | 1,751 | |
+| Later in the flare | 152 | 267 | 613 | 1,756 | |
+| One word | 147 | 225 | 444 | 1,751 | |
+| Several words | 164 | 296 | 716 | 1,756 | |
+| The hot tag | 109 | 257 | 828 | 1,750 | |
+| The hot tag and a word | 183 | 345 | 1,131 | 1,751 | |
+| People | 168 | 281 | 612 | 1,457 | |
+| Deep | 169 | 365 | 1,150 | 1,751 | |
+| **How busy a member was** | | | | | |
+| Upload, kbit/s, of a budget of 800 | 210 | 473 | 774 | 989 in 10 s | |
+| Its uplink was sending | 4% | 9% | 15% | | |
+| Its disk was syncing | 1% | 4% | 14% | 51% | |
+| Computing, of one core; the mean of all peers, with the lab's own work | 2% | | | | |
+
+| A search's critical path, mean ms | The quickest 90% | The next 9% | The slowest 1% | Share of the slowest that lost most here |
+|---|--:|--:|--:|--:|
+| Waiting for links: the first lookup | 58 | 87 | 85 | 0.1% |
+| The first read, until enough of seven holders have answered | 67 | 86 | 91 | 0.5% |
+| Further lookups and reads | 7 | 96 | 257 | **38%** |
+| Waiting out peers that did not answer | 6 | 36 | 217 | **24%** |
+| Sending a request again | 3 | 23 | 157 | **22%** |
+| Held in the reader's upload queue, or by the callee | 4 | 11 | 89 | 9% |
+| Being refused by a busy peer | 1 | 8 | 63 | 6% |
+| Sending bytes | 6 | 8 | 12 | 0 |
+| Computing at the reader | 0.2 | 0.4 | 0.5 | 0 |
+| In all | 151 | 356 | 973 | |
+
+So the long tail, from 90% to the last, is 1.5 s. Searches end at 1.75 s with what they have. These waits are raw: 0.11% of answers lacked a due post, all of them flagged, and 0.89% were flagged in all.
+No search waits for a disk, since simulated ones read at once. The slowed clock hides computing, which [adds about 3 ms](../../docs/verify/lab-clock.md#how-far-it-differs-from-real-time) in real time.
+
+**The limit** is set by the links. A reader must cross its own twice, which takes 40 ms at the median and 128 at the p99. A right answer also needs four of seven holders, each behind a link of its own.
+One round trip to holders that the reader already knew takes 96 / 219 ms, by [a model](../decisions/reads-ahead.md) with the storm's delays, loss and 11% of useless holders. Bytes and computing are far from any limit: members used a third of their upload.
+
+## Why the last were last
+
+- **Not a slower machine.** Under 1% of the slowest lost most on their first trips. Readers with over 65 ms of access delay are 0.9% of all, and make 6% of the searches over 400 ms.
+- **More work.** 43% of the 56,700 searches over 400 ms made over 40 lookups, for lanes. Two thirds of those were for several words. In many of the slowest, the rarest word's read is late or refused, and the reader then starts on "the" or "a", with 8 lanes and then 24 more.
+- **Waiting for busy peers.** 44% of those over 400 ms met a refusal. 1% of members were within 4% of their budget. Some hundreds of those lie just before the tag's home. Most refusals that we read were at homes and lanes of words in over 0.3% of posts. It gets worse as the run goes on: outside the flare's first second the p99 crept from 475 to 725 ms, and flags from 0.6 to 1.2%.
+- **The flare's first second** had 8,400 of them. The tag's holders got 25,000 reads a second, and its slowest searches lost 412 ms on sending again and 310 on silence.
+- **Faults and liars.** Of the silent peers that the slowest waited for, 18% were stalled, 16% asleep, 8% hostile or gone, and 58% sound. Among the 99 slowest that two machines kept, eight looked up some 64 lanes for a word that has none. By the code, one hostile holder can cause that whenever only four honest ones answer.
+
+That run counted a call as unanswered even after the reader had given it up. So its silence includes some pauses, and its share of sound peers is too high. Five of those 99 were later pages that made a few reads and still ended at the deadline. The code holds such a page back while its reader's upload is in debt.
+
+## The lab's own time
+
+The machines move in step, so only loading and checking have a first and a last. The run took 41 minutes and 584 core-hours as held.
+
+| Stage, real seconds | Half | 90% | The last | Machines were |
+|---|--:|--:|--:|---|
+| Loading, to within 15 s | 112 | 127 | 277 | |
+| Starting, for 10 s | | | 201 | 19% busy |
+| Warm-up, for 30 s | | | 324 | 34% busy |
+| Traffic, for 45 s | | | 1,314 | 34% busy, and lost 11% to their hosts |
+| Checking | 72 | 89 | 161 | |
+
+They mostly waited for the slowest of the moment. One lost 36% of its processor time to its host over the traffic, and one 52% in a sample of 4 s. With every core busy, the traffic would have taken 450 s.
+
+**Posts have no figure.** The stop marked every post that had ever been pending as away, so the report gave them a p99.9 of 2 s. The last run of this size had that fault too, and we took it for a lack of polls. It is fixed.
