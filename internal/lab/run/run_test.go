@@ -104,7 +104,8 @@ func TestAnInterruptedRunLeavesASoundHistory(t *testing.T) {
 
 func TestAnInterruptedRunTimesItsSlowPosts(t *testing.T) {
 	t.Parallel()
-	record, _, _ := runVirtually(t, small(t, "storm", "data=5", "load=20", "stalls=20%", "warmup=10s", "for=5m"), time.Minute)
+	storm := small(t, "storm", "data=5", "load=20", "stalls=20%", "warmup=10s", "for=5m")
+	record, _, _ := runVirtually(t, storm, time.Minute)
 	late := func(p history.Poll) bool { return p.Own == history.Awake && p.Receipt.State == history.Saved }
 	if !slices.ContainsFunc(record.Polls, late) {
 		t.Fatal("no post was saved after its first reply")
