@@ -291,3 +291,7 @@ In the one that we read, three of the new replicas had been asleep, down or cut 
 A small network cannot say: it has no flare of 12,000 searches a second, and few words with lanes. The last run of this size had no audit, so are the promises kept?
 
 **Answers** are in [an entry of their own](where-the-time-goes.md).
+
+## A tenth of 20,000 again, with fences from the flanks
+
+**Question.** With seed 9301 again, do the three ranges that never saved again now do so? The rule was made on 48 members, and only a sparse network has so many ranges that one meets the case by chance.
