@@ -16,5 +16,12 @@ A later page could meet 200 repeats, which is several round trips. So it still a
 | A later list ranks the repeats last | Not built. The person would drop from the top of the first page to the last page. |
 
 **Cost.** A first page gets its exact usernames twice, and for a query of several words its matches in that order twice too.
+These ran in turn, in virtual time, by `murmur-lab run tail-people --set peers=800 --set for=12s --posts FILE --mode virtual --seed S`. Each has about 2,400 searches, and kept the promises. Three seeds cannot tell the change from chance.
+
+| Seed | Before: p50 / p95 / p99, ms | Flagged | After | Flagged |
+|--:|---|--:|---|--:|
+| 21 | 182 / 354 / 509 | 6 | 183 / 348 / 520 | 9 |
+| 22 | 179 / 365 / 548 | 14 | 182 / 369 / 572 | 19 |
+| 23 | 175 / 317 / 490 | 3 | 174 / 314 / 476 | 0 |
 
 **Test.** `TestAPendingRenameHidesNobodyFromAQueryThatFitsBothNames`.
