@@ -22,12 +22,13 @@ func (s *State) seconded(all []Report, stuck time.Duration) []Report {
 		})
 	}
 	keep := func(which func(Report) bool) []Report {
-		return append(reports[:1:1], slices.DeleteFunc(slices.Clone(reports[1:]), func(r Report) bool { return !which(r) })...)
+		others := slices.DeleteFunc(slices.Clone(reports[1:]), func(r Report) bool { return !which(r) })
+		return append(reports[:1:1], others...)
 	}
 	isSure := s.realPeers(all, ring.Quorum)
 	kept := keep(func(r Report) bool { return isSeconded(r) && isSure(slices.Concat(r.sets()...)) })
 	if !slices.ContainsFunc(kept, rooted) {
-		// The rest have leases by themselves, and so are never stuck. But with no past they cannot be fenced, and save nothing.
+		// The rest renew each other's leases, and so are never stuck. But with no past they save nothing.
 		isReal := s.realPeers(all, 2)
 		kept = keep(func(r Report) bool { return isSeconded(r) || r.Rooted && isReal(slices.Concat(r.sets()...)) })
 	}
