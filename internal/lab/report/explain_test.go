@@ -71,6 +71,10 @@ func TestAStuckSetIsListedWithItsMembers(t *testing.T) {
 	duty(30, 2, 0b11111, 0b11111, "storing")
 	mustExplain(t, record, "Stuck sets: 1 times", "range 6, from 5s to 30s 6: 3 asleep 7: ",
 		"2: 0 storing rw, 5 catching-up r, 30 storing rw")
+	duty(95, 2, 0, 0, "stalled") // too late to have lasted
+	mustExplain(t, record, "Stuck sets: 1 times")
+	record.Add(history.Gauge{At: 2 * time.Minute})
+	mustExplain(t, record, "range 6, from 1m35s to the end")
 }
 
 func TestAViolationIsListedWithItsHoldersAndCalls(t *testing.T) {

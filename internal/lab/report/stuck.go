@@ -27,8 +27,8 @@ type outage struct {
 	from, to time.Duration // Never if it lasted to the end
 }
 
-// findOutages takes the duties in order of time, and returns the longest first.
-func findOutages(duties []history.Duty, ranges int) (found []outage) {
+// findOutages takes the duties in order of time, up to the run's end, and returns the longest first.
+func findOutages(duties []history.Duty, ranges int, end time.Duration) (found []outage) {
 	writers, since, last := make([]int, ranges), make([]time.Duration, ranges), map[int]history.Duty{}
 	var changed []int
 	count := func(d history.Duty, by int) {
@@ -38,8 +38,8 @@ func findOutages(duties []history.Duty, ranges int) (found []outage) {
 			}
 		}
 	}
-	end := func(of int, at time.Duration) {
-		if since[of] != check.Never && at-since[of] >= stuckFor {
+	finish := func(of int, at time.Duration) {
+		if since[of] != check.Never && min(at, end)-since[of] >= stuckFor {
 			found = append(found, outage{of, since[of], at})
 		}
 		since[of] = check.Never
@@ -52,7 +52,7 @@ func findOutages(duties []history.Duty, ranges int) (found []outage) {
 		}
 		for _, of := range changed {
 			if writers[of] >= ring.Quorum {
-				end(of, d.At)
+				finish(of, d.At)
 			} else {
 				since[of] = min(since[of], d.At)
 			}
@@ -60,7 +60,7 @@ func findOutages(duties []history.Duty, ranges int) (found []outage) {
 		changed = changed[:0]
 	}
 	for of := range ranges {
-		end(of, check.Never)
+		finish(of, check.Never)
 	}
 	slices.SortStableFunc(found, func(a, b outage) int { return cmp.Compare(b.to-b.from, a.to-a.from) })
 	return found
@@ -92,7 +92,11 @@ func (r *Report) stuckTable(slow []check.Save) table {
 	if l.ranges == 0 || len(duties) == 0 {
 		return table{}
 	}
-	outages := findOutages(duties, l.ranges)
+	end := duties[len(duties)-1].At
+	for _, g := range r.record.Gauges {
+		end = max(end, g.At)
+	}
+	outages := findOutages(duties, l.ranges, end)
 	l.Head = []string{fmt.Sprintf("Stuck sets: %d times, one of %d ranges had no quorum for writes for over 10 s. "+
 		"From each second on, a member (r)eads, (f)lags and (w)rites.", len(outages), l.ranges)}
 	for _, o := range outages[:min(listedSets, len(outages))] {
