@@ -80,7 +80,7 @@ func (w *watch) hear(c changes) {
 
 func (w *watch) lacks(key hintKey) bool {
 	if key.deleted {
-		return w.given[key.id] || w.left[key.id] != nil
+		return w.given[key.id] || w.left[key.id]
 	}
 	return w.isNews(key.id)
 }

@@ -53,6 +53,26 @@ func TestAStreamGivesLatePostsAndDeletesOfAnyDateSinceItBegan(t *testing.T) {
 	}
 }
 
+func TestAStreamFollowsTheEditsOfAnyPostThatItGave(t *testing.T) {
+	for _, n := range []int{1, 1490} { // it holds only the second
+		s := busyWithLogs(t, false)
+		i := slices.IndexFunc(s.posts, func(r *posting.Record) bool { return r.ID == s.numbered(n) })
+		edit := func(kind posting.Kind, revision byte) {
+			later := *s.posts[i]
+			later.Kind, later.Revision, s.posts[i] = kind, posting.Revision{revision}, &later
+			s.logged.hints = []hintKey{{id: s.posts[i].ID, deleted: true}}
+		}
+		edit(posting.Post, 2)
+		s.expect(20, fmt.Sprint("edited ", n))
+		edit(posting.Tombstone, 1) // from a holder that lags
+		s.expect(20, "")
+		edit(posting.Tombstone, 3)
+		s.expect(20, fmt.Sprint("deleted ", n))
+		edit(posting.Post, 4)
+		s.expect(20, fmt.Sprint(n, "-", n))
+	}
+}
+
 func TestAStreamOwnsUpToAGapInItsLogsAndReadsAgain(t *testing.T) {
 	s := busyWithLogs(t, false)
 	s.post(1, 130*time.Second, 0)

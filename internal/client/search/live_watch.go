@@ -48,8 +48,9 @@ type watch struct {
 
 	// given has the IDs that were given, with false for those that were then deleted.
 	given map[posting.ID]bool
-	// left has the last version that was given of those that an edit has then made no match.
-	left map[posting.ID]*posting.Record
+	// left has those that an edit has made no match, and edits the last version that was given, unless it was the first.
+	left  map[posting.ID]bool
+	edits map[posting.ID]*posting.Record
 	// held has the newest of the posts that are shown, among them all from heldFrom upwards. A pass looks at those.
 	held     map[posting.ID]*posting.Record
 	heldFrom posting.ID
@@ -121,8 +122,8 @@ type turn struct {
 func newWatch(now func() time.Time, postOf func(*posting.Record) api.Post, find func(quest) finding) *watch {
 	return &watch{
 		now: now, find: find, postOf: postOf, began: posting.FirstAt(posting.OrderAt(now())), reach: catchUpPages,
-		given: map[posting.ID]bool{}, held: map[posting.ID]*posting.Record{}, left: map[posting.ID]*posting.Record{},
-		hints: map[hintKey]*hint{}, buried: map[posting.ID]time.Time{},
+		given: map[posting.ID]bool{}, held: map[posting.ID]*posting.Record{}, left: map[posting.ID]bool{},
+		edits: map[posting.ID]*posting.Record{}, hints: map[hintKey]*hint{}, buried: map[posting.ID]time.Time{},
 	}
 }
 
@@ -378,6 +379,7 @@ func (w *watch) take(f finding, hinted ...posting.ID) {
 		isWanted := record.ID.Compare(w.unskipped) >= 0 || slices.Contains(hinted, record.ID)
 		if isWanted && !isBuried && w.isNews(record.ID) {
 			w.given[record.ID], w.held[record.ID], w.news = true, record, append(w.news, record)
+			w.noteVersion(record)
 			if !f.sure() { // it may be deleted, and the logs may have said so long ago
 				w.doubtedAt = w.now()
 			}
@@ -400,6 +402,7 @@ func (w *watch) isNews(id posting.ID) bool {
 func (w *watch) bury(id posting.ID) {
 	delete(w.hints, hintKey{id: id})
 	delete(w.left, id)
+	delete(w.edits, id)
 	if w.given[id] {
 		w.given[id], w.events = false, append(w.events, api.Event{Kind: api.EventDeleted, ID: id.String()})
 		delete(w.held, id)
@@ -426,7 +429,8 @@ func (w *watch) trim() {
 		w.letGo(below, w.logs.followed)
 		w.remembered = higher(w.remembered, below)
 		maps.DeleteFunc(w.given, func(id posting.ID, _ bool) bool { return id.Compare(below) < 0 && w.held[id] == nil })
-		maps.DeleteFunc(w.left, func(id posting.ID, _ *posting.Record) bool { return id.Compare(below) < 0 })
+		maps.DeleteFunc(w.left, func(id posting.ID, _ bool) bool { return id.Compare(below) < 0 })
+		maps.DeleteFunc(w.edits, func(id posting.ID, _ *posting.Record) bool { return !w.given[id] && !w.left[id] })
 	}
 }
 

@@ -47,6 +47,8 @@ func (s *stage) answer(q quest) finding {
 		case post.ID.Compare(q.high) > 0, q.only != nil && !slices.Contains(q.only, post.ID):
 		case slices.Contains(s.tombstones, post.ID):
 			f.deleted = append(f.deleted, post.ID)
+		case post.IsRetraction():
+			f.revised = append(f.revised, post)
 		default:
 			if f.results = append(f.results, post); len(f.results) == q.want {
 				f.floor = post.ID
@@ -63,7 +65,7 @@ func (s *stage) post(n int, age, gap time.Duration) {
 		s.made++
 		id := posting.FirstAt(posting.OrderAt(s.now.Add(-age - time.Duration(n-1-i)*gap)))
 		id[30], id[31] = byte(s.made>>8), byte(s.made)
-		s.posts = append(s.posts, &posting.Record{ID: id, Text: fmt.Sprint(s.made)})
+		s.posts = append(s.posts, &posting.Record{Kind: posting.Post, ID: id, Text: fmt.Sprint(s.made)})
 		if s.logged.followed && (!s.relayed || s.now.Sub(id.Time()) > wire.LateAfter) {
 			s.logged.hints = append(s.logged.hints, hintKey{id: id})
 		}
@@ -116,6 +118,8 @@ func (s *stage) expect(seconds int, want string) {
 				said, first, last = append(said, fmt.Sprint(n, "-", n)), n, n
 			case e.Kind == api.EventDeleted:
 				said = append(said, fmt.Sprint("deleted ", n))
+			case e.Kind == api.EventEdited:
+				said = append(said, fmt.Sprint("edited ", n))
 			case e.Kind == api.EventSkipped && e.OnlyLate:
 				said = append(said, "let go from "+at(e.Since)+" to "+at(e.Until))
 			case e.Kind == api.EventSkipped:
