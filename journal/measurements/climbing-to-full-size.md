@@ -295,3 +295,6 @@ A small network cannot say: it has no flare of 12,000 searches a second, and few
 ## A tenth of 20,000 again, with fences from the flanks
 
 **Question.** With seed 9301 again, do the three ranges that never saved again now do so? The rule was made on 48 members, and only a sparse network has so many ranges that one meets the case by chance.
+
+**Answer,** at 350ea588, on five machines, with code that only prints why a range waits. It was valid in every stage, took 8 core-hours, and **kept every promise.** No range was stuck at the end, and no write was pending.
+It is one run, of the seed that had failed. The waits are as they were: 203 times a range saved nothing for over 10 s, the longest for 59 s, and posts had a p95 of 21 s. Searches took 154 / 561 ms, with 2.1% flagged.
