@@ -3,7 +3,6 @@ package search
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,11 +40,8 @@ type contender struct {
 	// told is the news that its scan has had.
 	told [kindsOfNews]atomic.Bool
 	// pool is its own, so that no other shard can add to it once its tombstones have been applied.
-	pool          *pool
-	coverage      coverage
-	why           string
-	at, end, resp time.Duration
-	cut, ended    bool
+	pool     *pool
+	coverage coverage
 }
 
 // Posts returns a page of the posts that match a query, newest first.
@@ -207,7 +203,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 	hedge := time.NewTimer(0)
 	defer hedge.Stop()
 	started, running := 0, 0
-	startNext := func(why string) {
+	startNext := func() {
 		if started == len(contenders) && ctx.Err() == nil && q.outOfTerms != nil {
 			q.outOfTerms()
 		}
@@ -217,20 +213,15 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 		c := contenders[started]
 		started, running = started+1, running+1
 		c.started = started
-		c.why, c.at = why, time.Since(began)
 		c.needed()
 		s := c.scan
 		s.listener = func(n news) {
 			if !c.told[n].Swap(true) {
-				if n == homeResponded {
-					c.resp = time.Since(began)
-				}
 				heard <- n
 			}
 		}
 		work.Go(func() {
 			c.coverage = s.run(ctx)
-			c.end, c.cut = time.Since(began), ctx.Err() != nil
 			done <- c
 		})
 		// That is time for a lookup, the replicas and then the standbys.
@@ -241,65 +232,34 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 		hedge.Reset(max(minHedge, patience))
 	}
 	var winner *contender
-	trig, waited := "-", false
-	dear := func() bool {
-		return started < len(contenders) && !contenders[started].hasFlared && !isHashtag(contenders[started].Term) && slices.ContainsFunc(contenders[1:started+1], func(c *contender) bool {
-			return !c.hasFlared && (c.scan.width > 0 || len(told.get(c.Shard.Home).lanes) > 0)
-		})
-	}
-	isWide := func(o *contender) bool {
-		return slices.ContainsFunc(contenders, func(c *contender) bool {
-			return c.level > 0 && c.level <= o.level && (c.scan.width > 0 || len(told.get(c.Shard.Home).lanes) > 0)
-		})
-	}
-	note := func(w string) {
-		if trig == "-" && started == 1 && dear() {
-			trig = w
-		}
-	}
-	for startNext("first"); running > 0 && winner == nil; {
+	for startNext(); running > 0 && winner == nil; {
 		select {
 		case <-hedge.C:
 			if !slices.ContainsFunc(contenders, func(c *contender) bool { return c.told[homeResponded].Load() }) {
-				note("timer")
-				if dear() && on("d") && !waited {
-					waited = true
-					hedge.Reset(max(minHedge, 2*r.Endpoint.LateRTT()))
-				} else if !dear() || !on("t") {
-					startNext("timer")
-				}
+				startNext()
 			}
 		case c := <-begun: // its pages are on their way already
 			if i := slices.Index(contenders, c); i >= started {
 				contenders[i], contenders[started] = contenders[started], c
-				startNext("begun")
+				startNext()
 				c.started = min(c.started, 1)
 			}
 		case n := <-heard:
-			if n == homeTroubled {
-				note("troubled")
-			}
-			if n == homeTroubled && !(on("t") && dear()) || n == runsDeep && started == 1 && isCloseRace(contenders) {
-				startNext(fmt.Sprint("news", n))
+			if n == homeTroubled || n == runsDeep && started == 1 && isCloseRace(contenders) {
+				startNext()
 			} else if n == homeSwamped && started == 1 && len(contenders) > 1 && contenders[0].scan.width == 0 {
 				begun <- contenders[1] // beside the first, which has not failed. One with lanes needs no home for its page.
 			}
 		case c := <-done:
 			if running--; c.coverage.whole() && c.coverage.gap.Kind != wire.GapLost {
 				winner = c
-			} else if on("f") && c.coverage.finished && c.coverage.lacksFourth && len(c.coverage.disputed) == 0 && !slices.ContainsFunc(contenders, func(o *contender) bool {
-				return !o.ended && o != c && !o.hasFlared && !isWide(o)
-			}) {
-				winner = c
-			} else if c.ended = true; running == 0 {
-				note("flawed")
-				startNext("flawed")
+			} else if running == 0 {
+				startNext()
 			}
 		}
 	}
 	cancel()
 	work.Wait()
-	logRace(trig, contenders, started, winner, began)
 	if winner != nil {
 		return winner
 	}

@@ -104,8 +104,6 @@ type coverage struct {
 	floor                posting.ID
 	// doubtful says that some of that rests on replicas that may lack posts.
 	doubtful bool
-	// lacksFourth says that the only doubt is over pages of three holders that are sure of them.
-	lacksFourth bool
 	// gap is what its shards may lack from floor upwards.
 	gap wire.Gap
 	// asOf is the time before which the posts that it vouches for were saved.
