@@ -37,8 +37,6 @@ type contender struct {
 	advice chan wire.Advice
 	// started counts from 1, and is one more than the last if it was asked because the others were late.
 	started int
-	// ended says that the race has had its coverage.
-	ended bool
 	// told is the news that its scan has had.
 	told [kindsOfNews]atomic.Bool
 	// pool is its own, so that no other shard can add to it once its tombstones have been applied.
@@ -253,8 +251,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 				begun <- contenders[1] // beside the first, which has not failed. One with lanes needs no home for its page.
 			}
 		case c := <-done:
-			running, c.ended = running-1, true
-			if c.coverage.whole() && c.coverage.gap.Kind != wire.GapLost || c.isGoodEnough(ctx, contenders) {
+			if running--; c.coverage.whole() && c.coverage.gap.Kind != wire.GapLost {
 				winner = c
 			} else if running == 0 {
 				startNext()
@@ -280,20 +277,6 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 		}
 	}
 	return best
-}
-
-// isGoodEnough reports whether a search's first page makes do with a quorum that no fourth holder has confirmed. It is
-// flagged whatever follows, and a term with lanes would take hundreds of calls to confirm it. The next page reads it again.
-func (c *contender) isGoodEnough(ctx context.Context, contenders []*contender) bool {
-	isLater, isPage := ctx.Value(pagingKey{}).(bool)
-	next := slices.IndexFunc(contenders, func(other *contender) bool { return !other.ended })
-	hasPage := c.coverage.finished && c.coverage.lacksFourth && len(c.coverage.disputed) == 0
-	return isPage && !isLater && hasPage && next >= 0 && contenders[next].hasLanes()
-}
-
-// hasLanes goes by the map, or by a contact's word.
-func (c *contender) hasLanes() bool {
-	return c.scan.width > 0 || len(c.scan.hints.get(c.Shard.Home).lanes) > 0
 }
 
 // isCloseRace reports whether the second term may have the shorter list.

@@ -28,8 +28,6 @@ type progress struct {
 	mayAskAgain bool
 	// doubtsRest says that some page other than the home's first was in doubt.
 	doubtsRest bool
-	// mayLack says that some page has had a gap, or a worse doubt than the want of a fourth holder.
-	mayLack bool
 
 	reads                                         sync.WaitGroup
 	done                                          chan reading
@@ -253,8 +251,6 @@ func (p *progress) take(got reading) bool {
 	// The relays' page replaces the home's first, and the home is read again below it.
 	p.doubtsRest = p.doubtsRest || got.doubtful && !got.from.first
 	p.doubtful = p.doubtsRest || got.doubtful || p.doubtful && !got.relayed
-	p.mayLack = p.mayLack || got.gap.Kind != wire.NoGap || got.doubtful && got.flaw != unconfirmed
-	p.lacksFourth = p.doubtful && !p.mayLack
 	if p.scanned += got.scanned; speaks {
 		p.noteResponse(!p.doubtful || p.mayAskAgain && got.from.sampled && !p.doubtsRest)
 	}

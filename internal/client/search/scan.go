@@ -104,8 +104,6 @@ type coverage struct {
 	floor                posting.ID
 	// doubtful says that some of that rests on replicas that may lack posts.
 	doubtful bool
-	// lacksFourth says that its pages have no other fault than that only three holders vouch for some.
-	lacksFourth bool
 	// gap is what its shards may lack from floor upwards.
 	gap wire.Gap
 	// asOf is the time before which the posts that it vouches for were saved.
