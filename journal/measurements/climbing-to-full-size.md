@@ -298,3 +298,10 @@ A small network cannot say: it has no flare of 12,000 searches a second, and few
 
 **Answer,** at 350ea588, on five machines, with code that only prints why a range waits. It was valid in every stage, took 8 core-hours, and **kept every promise.** No range was stuck at the end, and no write was pending.
 It is one run, of the seed that had failed. The waits are as they were: 203 times a range saved nothing for over 10 s, the longest for 59 s, and posts had a p95 of 21 s. Searches took 154 / 561 ms, with 2.1% flagged.
+
+## 400,000 peers after the flare's cure
+
+**Questions.** With seed 9501 again, is the flare's first second as quick as the others, as it now is on 5,000 members with the whole crowd? Do contacts that tell a flare sooner, and copies that are logged by tag, cost other searches anything?
+How long do posts take, which the last two runs of this size could not say? If the machines are quick enough for an audit, are the promises kept?
+
+**Answers** are in [the second table](where-the-time-goes.md#the-second-table).
