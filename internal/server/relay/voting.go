@@ -26,6 +26,12 @@ type ownVote struct {
 	done chan struct{}
 }
 
+// standsIn reports whether the last vote answers while the next is under way, since a crowd cannot wait for a slow
+// search. It does for as long as a root would settle for it: its age includes that of its lanes' oldest lease.
+func (own *ownVote) standsIn() bool {
+	return own.took > oneWave && hot.Age(own.page.AsOf) < hot.MaxAge-ampleLife
+}
+
 // ownPage returns what this holder's own search finds, or nil. It has its vote, unless the search was in doubt.
 func (r *Relay) ownPage(ctx context.Context, t *topic) *relayPage {
 	own := &t.own
@@ -44,9 +50,7 @@ func (r *Relay) ownPage(ctx context.Context, t *topic) *relayPage {
 			}
 		})
 	}
-	// A crowd cannot wait for a slow search, so the last one answers while the next is under way.
-	standsIn := own.took > oneWave && hot.Age(own.page.AsOf) < hot.NotYetDue
-	if done := own.done; done != nil && !standsIn {
+	if done := own.done; done != nil && !own.standsIn() {
 		own.mu.Unlock()
 		async.Await(ctx, done)
 		own.mu.Lock()

@@ -16,3 +16,15 @@ Sixty readers come at once for a word whose 48 lanes have fallen silent. They gi
 **Wrong guess.** We first tried the fourth cure alone, and one seed of six passed: the last votes were empty, since their searches had run out of time.
 
 **Cost.** A term whose votes take over half a tick has older first pages, by up to 5 s. They still hold every due post. A root of a term with lanes can wait 2 s for holders that are silent.
+
+## It still failed now and then
+
+The test failed on one seed in 40, and in half of the others the median search took over 400 ms. A vote's age includes that of the oldest lease among its lanes, so a holder that had searched 2 s before often had one of 5 to 6.2 s.
+That was too old to stand in, though a root takes it as good. If three holders' were, the crowd waited a second for new searches. A vote now stands in for as long as a root would settle for it, which is 6.2 s.
+
+| 40 seeds | Fail | A seed's median search, ms | Its 90th percentile |
+|---|--:|--:|--:|
+| Under 5 s | 1 | 304 to 1,372 | 572 to 1,450 |
+| **Under 6.2 s** | 0 | 300 to 360 | 602 to 764 |
+
+The cost above rises by 1.2 s.
