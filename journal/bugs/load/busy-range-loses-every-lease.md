@@ -98,7 +98,7 @@ The seconds that remain are want of upload: pulls are refused, and then end unti
 
 ## What is left
 
-Replicas that restart together have had no lease, so such a stream may still keep them comparing. We have not tried that.
+Replicas that restart together have had no lease, so they still log such a stream as spans. With three restarted in that story, and no forger, all six seeds recovered, after 23 to 56 s.
 
 The three naps still stop the range for up to about 45 s. Its sleepers return to the set while over 1,000 posts behind, and catch up little faster than new posts come.
 
