@@ -97,7 +97,7 @@ func (c *credit) overdraft(s Share) float64 {
 func (c *credit) left(s Share) float64 { return c.pool + c.reserveFor(s) + c.depth(s) - c.spent[s] }
 
 func (c *credit) reserveFor(s Share) float64 {
-	if terms[s].canWait || s == Signals { // or refusals would take the reserve from the work that is done
+	if terms[s].canWait {
 		return 0
 	}
 	return c.depth(reserve) - c.spent[reserve]

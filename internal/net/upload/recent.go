@@ -52,16 +52,16 @@ func (r *recent) add(share Share, key uint64, bytes int) {
 	*a, *b = *a+uint32(bytes), *b+uint32(bytes)
 }
 
-// had is what counts against some work: what its sender or host has had, and what its topic's crowd has.
-func (r *recent) had(w Work) (own, crowd int) {
-	own = r.of(w.Share, w.Sender)
-	if w.Topic == 0 {
-		return own, 0
+// had is what counts against some work.
+func (r *recent) had(w Work) int {
+	had := r.of(w.Share, w.Sender)
+	if w.Topic != 0 {
+		had = max(had, r.of(w.Share, w.Topic))
 	}
-	if w.countsByHost() {
-		own = max(own, r.of(w.Share, w.hostsTopic()))
+	if w.Topic != 0 && w.countsByHost() {
+		had = max(had, r.of(w.Share, w.hostsTopic()))
 	}
-	return own, r.of(w.Share, w.Topic)
+	return had
 }
 
 func (r *recent) note(w Work) {

@@ -8,7 +8,7 @@ func TestOthersPagesDoNotCountAgainstASendersRefusals(t *testing.T) {
 		r.note(Work{Share: Pages, Sender: sender, Bytes: 5000})
 	}
 	for sender := range uint64(200) {
-		if had, _ := r.had(Work{Share: Signals, Sender: sender}); had != 0 {
+		if had := r.had(Work{Share: Signals, Sender: sender}); had != 0 {
 			t.Fatalf("sender %d has had no refusal, but is charged %d bytes of them", sender, had)
 		}
 	}

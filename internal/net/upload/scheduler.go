@@ -13,8 +13,6 @@ const (
 	shortestWait = 4 * ms
 	// rankHalvings is how often the part of ranked work that is taken halves, while a share goes from short to empty.
 	rankHalvings = 4
-	// keptFromCrowds is the part of a share that the first of a ranked crowd must find. It is over a usual page's own price.
-	keptFromCrowds = 0.75
 )
 
 // Scheduler divides an upload budget. Answers go at once or never, since a caller who is kept waiting
@@ -88,12 +86,7 @@ func (s *Scheduler[T]) charged(now time.Duration, w Work) (_ Work, admitted bool
 func (s *Scheduler[T]) hasCredit(w Work) bool {
 	overdraft := s.credit.overdraft(w.Share)
 	whole := s.credit.depth(w.Share) + overdraft
-	own, crowd := s.recent.had(w)
-	price := min(float64(2*w.Bytes+max(own, crowd)), whole)
-	if w.Rank > 0 {
-		// In a crowd the rank decides, and not the size or the moment, so that peers which are short serve the same callers.
-		price = max(min(float64(2*w.Bytes+own), whole), min(float64(crowd), keptFromCrowds*whole)+w.Rank*float64(crowd))
-	}
+	price := min(float64(2*w.Bytes+s.recent.had(w)), whole)
 	if w.countsByHost() {
 		// A host's senders leave others what it has had, up to half of the share, and divide the rest by the same rule.
 		kept := min(float64(s.recent.of(w.Share, w.Host)), whole/2)

@@ -296,7 +296,7 @@ func TestFewSendersAnswerForAnothersFlood(t *testing.T) {
 	rng, blamed := rand.New(rand.NewPCG(1, 3)), 0
 	r.note(Work{Sender: rng.Uint64(), Bytes: 1 << 20})
 	for range senders {
-		if had, _ := r.had(Work{Sender: rng.Uint64()}); had > 0 {
+		if r.had(Work{Sender: rng.Uint64()}) > 0 {
 			blamed++
 		}
 	}

@@ -7,8 +7,6 @@
 package wire
 
 import (
-	"encoding/binary"
-
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/dht/lease"
 	"github.com/murmur-search/murmur/internal/net/opcode"
@@ -19,7 +17,7 @@ import (
 
 // The methods that replicas and relays serve. Codes below 16 are the overlay's.
 var (
-	ReadMethod    = transport.Method[Request[Read], Reply[Page]]{Code: opcode.Read, Class: transport.Search, Sort: sortHoldersReads}
+	ReadMethod    = transport.Method[Request[Read], Reply[Page]]{Code: opcode.Read, Class: transport.Search, Sort: sortReads(upload.Pages)}
 	RelayMethod   = transport.Method[Request[Read], Reply[Page]]{Code: opcode.Relay, Class: transport.Search, Sort: sortReads(upload.Crowds)}
 	AdmitMethod   = transport.Method[Request[Admit], Reply[Ruling]]{Code: opcode.Admit, Class: transport.Publish, Stores: true, Habitual: true}
 	WriteMethod   = transport.Method[Request[Write], Reply[Written]]{Code: opcode.Write, Class: transport.Publish, Stores: true}
@@ -54,21 +52,6 @@ type Reply[T any] struct {
 	// Set is the set that the peer names, unless that is the one in the request.
 	Set  lease.Set `cbor:"3,keyasint,omitzero"`
 	Body T         `cbor:"4,keyasint,omitzero"`
-}
-
-// Every reader comes first once in turnMS.
-const turnMS = 30_000
-
-// sortHoldersReads ranks a shard's readers as its other holders do. An answer takes four pages, one of them with records,
-// so holders that each served another part of a crowd, or only its references, would serve nobody.
-func sortHoldersReads(reader peerid.Peer, request *Request[Read]) upload.Work {
-	read := &request.Body
-	if read.Relaying || read.Admitting || read.Limit == 0 {
-		return sortReads(upload.Pages)(reader, request)
-	}
-	// Ranks fall with time, so a second request finds room where the first did.
-	place := (binary.BigEndian.Uint64(reader.ID[:])%turnMS + turnMS - uint64(read.TimeMS)%turnMS) % turnMS
-	return upload.Work{Share: upload.Pages, Topic: uint64(read.Shard.Position()), Rank: float64(place+1) / turnMS}
 }
 
 // sortReads makes the readers of a shard one crowd, whose records come out of the given share.
