@@ -59,6 +59,7 @@ Also: [relays-in-one-round-trip](decisions/relays-in-one-round-trip.md).
 - [pending-writes](decisions/pending-writes.md): why a write is refused at once or never.
 - [purges-by-epochs](decisions/purges-by-epochs.md): purges that any holder can apply.
 - [posts-that-fit-a-burst](decisions/posts-that-fit-a-burst.md): what the median post still waited for.
+- [limits](measurements/limits.md): where load, long lists and odd traffic break the network.
 - [posts-at-full-size](measurements/posts-at-full-size.md): why posts were slow on 100,000 peers.
 
 Also: [pending-parts-at-upgrade](decisions/pending-parts-at-upgrade.md), [many-records-on-poor-links](decisions/many-records-on-poor-links.md), [quicker-posts](decisions/quicker-posts.md), [app-keys](decisions/app-keys.md).
