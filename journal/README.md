@@ -4,6 +4,7 @@ Each entry tells how one decision was made: the problem, the options with their 
 
 [decisions/](decisions) has the designs in use, [replaced/](replaced) those that went, and [measurements/](measurements) the runs. An entry's design is still in use unless the index, and the entry's first line, say what replaced it. For the main ideas, read
 [what-a-posting-holds](decisions/what-a-posting-holds.md), [routing](decisions/routing.md), [replica-sets](decisions/replica-sets.md), [admission](decisions/admission.md), [hot-terms](decisions/hot-terms.md) and [climbing-to-full-size](measurements/climbing-to-full-size.md).
+Before choosing what to speed up, read [where-the-time-goes](measurements/where-the-time-goes.md), and make its table anew after each big change.
 
 ## Searching
 
@@ -11,6 +12,7 @@ Each entry tells how one decision was made: the problem, the options with their 
 - [reads-ahead](decisions/reads-ahead.md): how a search came to cross the reader's link only twice.
 - [read-path](decisions/read-path.md): a read as a pure function, and what each hedge gains. *Partly replaced* by [reads-ahead](decisions/reads-ahead.md): forwarding.
 - [hedging](decisions/hedging.md): the rarest term or all; fixed or learned delays. *Partly replaced* by [reads-ahead](decisions/reads-ahead.md): forwarding.
+- [wide-rivals](decisions/wide-rivals.md): three rules for a second term with lanes, none kept.
 - [rare-words](decisions/rare-words.md): what the slowest reads of one shard wait for.
 - [map-of-heavy-terms](decisions/map-of-heavy-terms.md): how a reader knows its rarest term, and its lanes.
 - [sieves](decisions/sieves.md): filtering a large shard.
