@@ -6,13 +6,13 @@ These runs push load, data and odd traffic until something gives way. All are in
 | Traffic (peers) | Holds at | Breaks at | The links allow | What gives way |
 |---|---|---|---|---|
 | The storm (2,000; three seeds) | 3x, but for flags | 5x: p99 504 ms. 10x: 4.2% flagged, and posts pile up. | 10x to 15x | The members before the tag's home, and the commonest words' sets |
-| Different queries for one word (400) | 30 a second | 100: 30 whole a second. 300: **2 to 4** | 95 a second | Its seven holders, who each refuse other readers |
+| Different queries for one word (400) | 30 a second | 100: 21 to 31 whole a second. 300: **2 to 4** | 95 a second | Its seven holders, who each refuse other readers |
 | One long list (1,000) | 300,000 postings, p99 984 ms | Not whole: 12% at a million, 29% at two, 36% at three | 6 to 12 million | The reader's time |
 | Pairs of common words (1,000) | | 6.3% not whole with the 30th word | not counted | A spell of 2 s, in which pages ended one result short. Not traced. |
 | Authors and no word (400) | 30 authors, p50 384 ms | 100: 9 of 54 lack a post. 300: **51 of 52** | 550 authors | The reader's upload, and so its next searches |
 | 400 searches a second over several tags (400) | 3 tags, p99 424 ms | 8: 0.9 to 6% flagged, in four seeds. 24: 8.8% | 870 a second | Relays refuse. A search costs 33 kB with 24 tags, and 20 with one. |
 | The event doubles at 10x (200) | | Posts' p95 21 s, and 1% flagged | 10x to 15x | Writers yield. The busiest peer stays at 948 kbit/s. |
-| A tag that is only written (400) | 200 posts a second | 600: p95 11 to 25 s, and its readers are flagged for 10 s more | 640 a second | All members' upload |
+| A tag that is only written (400) | 200 posts a second | 600: p95 11 to 25 s, and its readers are flagged for 10 s more, or longer | 640 a second | All members' upload |
 | Only four words, and no posts (200) | 20x, p99 416 ms | 30x: 2.2% flagged. 40x: 7.9% | 42x | All members' upload |
 | Only `OR` (200) | 5x, p99 502 ms | 10x: 12% flagged | 11x | All members' upload |
 | One name of two words (400) | 300 a second | 1,000: up to 71% flagged | 620 a second | Three lists, each with lookups and relays |
@@ -50,14 +50,14 @@ The last two rows have seeds from 51201, `data=2`, `lead-in=4s` and `event-from=
 **What gives way,** in one more run at 10x:
 
 - The 190 members before the tag's home are its contacts and relays, and send 740 to 830 kbit/s. The other 590 send 550 to 600. A quarter to a half of the posts that come 2 to 5 s into the event are still pending at its end, and four fifths of the last. Most wait for their writer's pace or for contacts.
-- Of searches for several words that are each in over 3% of posts, such as `to my`, 27% are flagged. With a rare word it is 3.5%. Those queries differ, so relays merge few of them.
+- Of searches for several words that are each in over 3% of posts, such as `to my`, 27% are flagged. With a rare word it is 3.5%. The likely cause is the one [below](#a-sets-readers-tried-and-removed), and curing that did not help the storm.
 
 **A small network hides this.** At 10x, 400 peers flag 0.8 to 2.5%. At 30x they flag 60% at first, and 5% once the event has made 40% of the searches cheap. Posts then take 49 s at the median.
 A minute after that load, 288 writes were still in outboxes, from 6,848 posts. The audit passed.
 
 ## More data
 
-The eight slowest searches each made 1,300 to 2,500 calls, and at most ten of those were refused. Half had mostly begun within 0.5 s, and the rest came in waves until the deadline. Some also read the other word's list.
+The eight slowest searches each made 1,300 to 2,600 calls, and at most ten of those were refused. Half had mostly begun within 0.5 s, and the rest came in waves until the deadline. Some also read the other word's list.
 That is 300 to 650 kB from the reader, where a list of three million needs 200 to 400. Whether a wave waits for its slowest shard or for the reader's upload is not traced.
 This was `tail-deep --for 20s` with rungs of two and three million added to `workload.Samples`, and those under 300,000 left out. It takes 10 GB.
 
@@ -74,7 +74,7 @@ The set is whole again in the second after the load ends. Meanwhile it sends all
 
 | Three new seeds, in turn | f707a4d8 | 2517df62 |
 |---|--:|--:|
-| One word at 100 a second, whole a second | 30, 37, 27 | 40, 39, 35 |
+| One word at 100 a second, whole a second | 29, 37, 27 | 40, 39, 35 |
 | At 300 | 9, 8, 9 | **21, 30, 26** |
 | At 1,000 | 7, 8, 5 | 11, 10, 7 |
 | Eight tags, flagged of 9,100 | 311, 550, 83 | 234, 510, 61 |
@@ -83,7 +83,7 @@ The set is whole again in the second after the load ends. Meanwhile it sends all
 | On 2,000 at 20x, whole a second in the last 3 s | 1,920, 1,900, 1,300 | 1,940, **1,470, 1,060** |
 
 It was removed for the last row: in two seeds the whole answers rose as before, and then fell by a fifth or more within 2 s. The cause is not traced. One guess is that tokens and word of progress share the refusals' part, and starve with them.
-The old peer already keeps 80% of its best at three times a set's capacity, so the gain lay only beyond that. A next try should part refusals from the other signals, and stop readers from asking again.
+The old peer already keeps 70 to 100% of its best at three times a set's capacity, so most of the gain lay beyond that. A next try should part refusals from the other signals, and stop readers from asking again.
 
 **Wrong guess:** that ranks alone would do, as they did for writes. An acknowledgement is small, but a page is a fifth of its share's burst, so the rank that passes swings with each page.
 
