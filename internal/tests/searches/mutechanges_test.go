@@ -326,7 +326,11 @@ func TestAPackKeepsItsKeysWhileItsEntriesAreHeld(t *testing.T) {
 		if _, err := phone.Cancel(w.Ctx, held[1].ID); !errors.Is(err, api.ErrConflict) || held[1].Cancellable {
 			t.Errorf("cancelling an entry, which would take its key off: %v", err)
 		}
-		if _, err := phone.PublishMutes(w.Ctx, "", true); err == nil || len(publicMutes(w, laptop)) != keyset.PackSize {
+		_, err := phone.PublishMutes(w.Ctx, "", true)
+		// An entry that was on its way at the backup may be stored, and then lists its key twice.
+		public := slices.Compact(slices.Sorted(slices.Values(publicMutes(w, laptop))))
+		isPack := func(r keyset.Record) bool { return len(r.Keys()) == keyset.PackSize }
+		if err == nil || len(public) != keyset.PackSize || !slices.ContainsFunc(recordsOf(w, laptop), isPack) {
 			t.Fatal("the pack has gone while its entries are held")
 		}
 		for _, write := range held {
