@@ -37,6 +37,10 @@ func (g searchGroup) between(from, to int) []*check.Outcome {
 // WriteTime shows where the time of searches and of peers went. The waits are raw: a gap is not infinite.
 func (r *Report) WriteTime(w io.Writer) error {
 	groups := r.searchGroups()
+	if !slices.ContainsFunc(groups[0].searches, func(out *check.Outcome) bool { return out.Path.Trips > 0 }) {
+		_, err := fmt.Fprintln(w, "No search's calls were seen. That takes peers in the lab's own process.")
+		return err
+	}
 	return writeTables(w, []table{r.phaseTable(groups), useTable(groups), r.lastTable(groups), r.peerTimeTable()})
 }
 

@@ -9,6 +9,7 @@ import (
 
 func TestARunShowsWhereItsTimeWent(t *testing.T) {
 	record := goodRun()
+	mustWrite(t, New(record).WriteTime, "No search's calls were seen.")
 	for i := range record.Searches {
 		s := &record.Searches[i]
 		calls := []history.Call{{Method: "lookup", Answered: 60 * ms, Trip: 60 * ms}, {Method: "read", From: 60 * ms, To: 7}}
