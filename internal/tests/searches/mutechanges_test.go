@@ -333,7 +333,7 @@ func TestAPackKeepsItsKeysWhileItsEntriesAreHeld(t *testing.T) {
 		if err == nil || len(public) != keyset.PackSize || !slices.ContainsFunc(recordsOf(w, laptop), isPack) {
 			t.Fatal("the pack has gone while its entries are held")
 		}
-		for _, write := range held {
+		for _, write := range Must(phone.Pending(w.Ctx)) {
 			Must(phone.Confirm(w.Ctx, write.ID))
 		}
 		publishAs(w, phone, true)
