@@ -65,6 +65,7 @@ const (
 	// ByLoss is a saved post or profile that every shard has lost, so that its delete may have been lost too.
 	ByLoss Hold = "lost"
 	// ByVersion is the delete of an imported post that may be a later version of one that the member has deleted.
+	// Or it is an edit whose date may be wrong.
 	ByVersion Hold = "version"
 	// ByOffline is a purge that did not reach the network during its request. If confirmed, it begins then.
 	ByOffline Hold = "offline"

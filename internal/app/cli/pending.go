@@ -61,8 +61,8 @@ func (s *session) printPending(write api.PendingWrite) {
 
 func holdNote(hold api.Hold, id string) string { return strings.ReplaceAll(holdNotes[hold], "ID", id) }
 
-const heldEditNote = "Held: another device has edited this post too, and the clocks cannot tell which came last.\n" +
-	"To replace its text with this one, run 'murmur confirm ID'. To keep its text, cancel this."
+const heldEditNote = "Held: the date of this edit may be wrong, and another device may have edited the post too.\n" +
+	"To give the post this text, run 'murmur confirm ID'. To keep its text, cancel this."
 
 var holdNotes = map[api.Hold]string{
 	api.ByCopy: "Held: this is from before a restore or a restart, and may have been cancelled since.\n" +

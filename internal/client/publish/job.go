@@ -52,7 +52,8 @@ type job struct {
 	// justRead is the network's version of a profile, for an edit's first attempt.
 	justRead *posting.Record
 	// submitted is when the write was accepted, by the lease clock, or long ago after a restart.
-	submitted time.Duration
+	// stepped is the clock's Stepped as of then.
+	submitted, stepped time.Duration
 	// inTouch is like vigil, but counts calls at the gate too.
 	vigil, inTouch vigil
 	// unsent is the post of a delete that ends without a tombstone.

@@ -69,7 +69,7 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 	// A purge of any age deletes a post that is dated before it.
 	isBackdated := now.Sub(record.ID.Time()) > api.PurgeSettles
 	j.vigil, j.inTouch = vigil{last: j.submitted, broken: isBackdated}, vigil{last: j.submitted}
-	j.untold = true
+	j.untold, j.stepped = true, p.Clock.Stepped()
 	p.start(j)
 	return j, nil
 }

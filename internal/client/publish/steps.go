@@ -81,6 +81,9 @@ func (j *job) rest() {
 }
 
 func (j *job) prepare() error {
+	if err := j.checkDate(); err != nil {
+		return err
+	}
 	switch {
 	case j.relieved() || j.deletesUnsendablePost():
 		return errNeedless

@@ -38,7 +38,7 @@ type task struct {
 	Restored bool `cbor:"11,keyasint,omitzero"`
 	// Offline says that Accepted was taken from a clock that was not confirmed.
 	Offline bool `cbor:"41,keyasint,omitzero"`
-	// Guessed says that an edit was dated by such a clock.
+	// Guessed says that an edit was dated by such a clock, and that nothing has shown its date to be right.
 	Guessed bool `cbor:"51,keyasint,omitzero"`
 	// Homes are those of the terms of a tombstone's post, if that was cancelled here and its text is gone.
 	Homes []ring.Position `cbor:"16,keyasint,omitzero"`

@@ -129,6 +129,14 @@ func (c *Clock) Jumped() time.Duration {
 	return c.gaps
 }
 
+// Stepped is the part of Jumped that no suspend explains.
+func (c *Clock) Stepped() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.read()
+	return c.gaps - c.slept
+}
+
 // Running counts only the time in which this peer has been there to hear others. Every wait whose
 // end makes it surer of itself goes by this clock. Zero is long ago.
 func (c *Clock) Running() time.Duration {

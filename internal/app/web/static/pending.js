@@ -26,7 +26,7 @@ const holds = {
   version: "is held, since the post may be a later edit of one that you deleted",
   profile: "is held, since another device has changed the same field, or removed the profile",
 };
-const editHolds = { version: "is held, since another device has edited the post too, and the clocks cannot tell which came last" };
+const editHolds = { version: "is held, since its date may be wrong, and another device may have edited the post too" };
 const confirmations = { post: "Publish", edit: "Save", delete: "Delete", profile: "Save", purge: "Delete" };
 const moment = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
