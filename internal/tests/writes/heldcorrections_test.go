@@ -72,6 +72,7 @@ func TestAnEditThatAFastClockHasDatedAheadIsHeld(t *testing.T) {
 		post := w.Save(phone, api.Draft{Text: "ferry nine"})
 		w.RestartOffline(phone, 24*time.Hour)
 		correct(w, phone, post, "ferry ten", api.Pending)
+		w.RestartOffline(phone, 24*time.Hour)
 		Offline(phone, false)
 		held := w.ExpectHeld(phone, api.ByClock)[0]
 		if _, err := phone.Confirm(w.Ctx, held.ID); !errors.Is(err, api.ErrConflict) {

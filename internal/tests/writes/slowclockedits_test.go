@@ -9,6 +9,7 @@ import (
 )
 
 // editAfterLaptop has a phone that has started offline edit a post after the laptop has, and then come online.
+// One with a wrong clock restarts first, which leaves it no way to date its edits.
 func editAfterLaptop(w *World, ahead time.Duration, texts ...string) (*Peer, api.Receipt) {
 	phone := w.Phone()
 	laptop := w.LaptopOf(phone)
@@ -19,6 +20,9 @@ func editAfterLaptop(w *World, ahead time.Duration, texts ...string) (*Peer, api
 	time.Sleep(time.Minute)
 	for _, text := range texts {
 		correct(w, phone, post, text, api.Pending)
+	}
+	if ahead != 0 {
+		w.RestartOffline(phone, ahead)
 	}
 	Offline(phone, false)
 	return phone, post
@@ -88,6 +92,10 @@ func TestAFastClocksEarlierEditOfAPostUndoesNoLaterOne(t *testing.T) {
 		Offline(phone, false)
 		time.Sleep(2 * time.Minute)
 		expectTexts(w, map[string]string{"ferry": "ferry ten", "noon": ""})
+		if !restarts {
+			w.ExpectListed(phone)
+			return
+		}
 		Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByVersion)[0].ID))
 		time.Sleep(Due)
 		expectTexts(w, map[string]string{"ferry": "ferry noon", "ten": ""})
