@@ -118,6 +118,9 @@ func settledOf(q text.NameQuery) string {
 	if !composing {
 		return ""
 	}
+	if last > 0 && !strings.HasPrefix(q.Words[last], start) { // a guess at a lone syllable, where other words are sure
+		start = ""
+	}
 	return rarest(append(q.Words[:last:last], start))
 }
 

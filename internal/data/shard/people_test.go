@@ -63,6 +63,9 @@ func TestHowPeopleAreFound(t *testing.T) {
 		{"이지은", "삶은 달걀", map[Mode][]string{
 			Composing: {"잊", "이징", "이지으", "삶ㅇ", "삶은ㄷ", "삶은 닭", "닭", "삶은 달갸"}, Everything: {"익", "이짘"},
 		}},
+		{"x3", "내 삶", map[Mode][]string{Composing: {"내 사", "내 살"}, Everything: {"내 산"}}},
+		{"x4", "값 없다", map[Mode][]string{Composing: {"값 업"}}},
+		{"x5", "김 이지", map[Mode][]string{Composing: {"김 잊"}}},
 	} {
 		profile, old := must(alice.Profile(1, c.username, c.display, "")), must(alice.UsernameOnly().Profile(1, c.username, c.display, ""))
 		for want, queries := range c.finds {

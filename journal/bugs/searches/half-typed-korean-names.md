@@ -8,6 +8,8 @@ Fixed, except within a query's first syllable.
 
 **Fix.** A query that ends in Hangul reads one more list, last. That is the prefix shard of what precedes its last syllable, filtered by keystrokes. No term changes, so stored profiles are found as they are.
 
+**What went wrong.** For a lone syllable the shard is a guess: `살` is looked for under `사`, which `삶` lacks. That guess was preferred to an earlier word of one character, so `내 살` missed `내 삶`. An earlier word is now always taken instead.
+
 **Cost.** One more read for each such query. For two syllables it is of a family name's shard, which is large. A page that earlier lists fill does not wait for it. That was not measured.
 
 **Left.** `ㅂ` or `바` alone has no such shard. `TestKnownBugAKoreanNameIsMissedUntilItsFirstSyllableIsTyped` shows it. Neither cure was built:
