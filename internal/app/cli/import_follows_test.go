@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/keyset"
 	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -100,10 +102,28 @@ func TestAnImportTakesFollowsToAnotherKeyUntilItIsTakenBack(t *testing.T) {
 		f.key = world.Must(f.peer.CreateIdentity(w.Ctx, "new", "")).Key
 		f.importing(flags, len(f.follows), f.follows)
 		f.importing(flags, 0, f.unfollowFirstAndLast())
+		world.Must(f.peer.Follows(w.Ctx, f.key)) // the peer's copy must not outlast the purge
 		w.Purge(f.peer, api.Purge{Import: "again", As: "new"})
-		time.Sleep(time.Minute)
 		if left := world.Must(f.peer.Follows(w.Ctx, f.key)).Keys; len(left) > 0 {
 			t.Errorf("it follows %q", left)
 		}
+	})
+}
+
+func TestKnownBugAnImportUndoesTheUnfollowOfAnotherRecord(t *testing.T) {
+	world.InWorld(t, 6, 1000, func(t *testing.T, w *world.World) {
+		f := newFollower(t, w)
+		flags, friend := importFlags{authors: []string{f.key}}, f.follows[0]
+		f.key = world.Must(f.peer.CreateIdentity(w.Ctx, "new", "")).Key
+		world.Must(f.peer.SetFollowed(w.Ctx, f.key, friend, true))
+		f.importing(flags, len(f.follows)-1, f.follows)
+		f.unfollowFirstAndLast()
+		world.Must(0, newImporter(f.peer, f.key, "again").run(w.Ctx, world.Must(flags.survey(w.Ctx, f.file, t.Output()))))
+		knownbug.Always(t, func() error {
+			if slices.Contains(world.Must(f.peer.Follows(w.Ctx, f.key)).Keys, friend) {
+				return errors.New("the key is followed again")
+			}
+			return nil
+		})
 	})
 }

@@ -88,9 +88,9 @@ func (a *Account) Resume(reader *search.Reader, writing publish.Config) (*publis
 	return a.publisher, nil
 }
 
-// noteWritten outdates the copies that would hide a member's own write.
+// noteWritten outdates the copies that would hide a member's own write. A tombstone does not say what it deletes.
 func (a *Account) noteWritten(record *posting.Record) {
-	if a.reader.NoteWritten(record.Author); record.IsSetRecord() {
+	if a.reader.NoteWritten(record.Author); record.IsSetRecord() || record.Kind == posting.Tombstone {
 		a.follows.Forget(record.Author)
 	}
 }

@@ -16,6 +16,15 @@
 
 **Cost.** One more search for each export. A pack takes 16 slots when it is imported.
 
+**What went wrong.** After an import was taken back, its peer showed the follows for up to 5 s more: only a set's record outdated its copy of the list, and a tombstone does not say what it deletes. Now any of its own does, which costs the next timeline one read of the list.
+
+**Still open.** An unfollow leaves only the tombstone of one record, with no key. If the file's line is another record, nothing shows that its key was unfollowed, and the import follows it again (`TestKnownBugAnImportUndoesTheUnfollowOfAnotherRecord`). Neither cure was built:
+
+| Cure | Why not |
+|---|---|
+| Publish the line though its key is followed already, so that an unfollow deletes it too | It helps only if the import came before the unfollow. And each file would add a record for each key, where readers have room for two. |
+| Keep the keys that were unfollowed | Other devices would need them, so they would be public, and an unfollow would no longer erase the key. |
+
 **Left out.** A published list of mutes. The mutes stay on their peer, which can publish them again.
 
 **Test.** `TestAnExportBringsFollowsBackAfterAPurgeAndToAnotherNetwork`, and those in `cli/import_follows_test.go`.
