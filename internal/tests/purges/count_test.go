@@ -71,7 +71,8 @@ func countAcrossRestart(w *World, posts int, isTime func(deleted int) bool) erro
 func TestKnownBugAPurgeMiscountsAcrossARestart(t *testing.T) {
 	t.Run("during a sweep", func(t *testing.T) {
 		InWorld(t, 6, 100, func(t *testing.T, w *World) {
-			knownbug.Always(t, func() error { return countAcrossRestart(w, 60, func(deleted int) bool { return deleted >= 30 }) })
+			isHalfway := func(deleted int) bool { return deleted >= 30 }
+			knownbug.Always(t, func() error { return countAcrossRestart(w, 60, isHalfway) })
 		})
 	})
 	t.Run("between the sweeps", func(t *testing.T) {
