@@ -47,7 +47,7 @@ func (j *job) checkDate() error {
 	if j.isAhead(j.record) { // which holds it already
 		return errAgain
 	}
-	return j.holdUnsure()
+	return cmp.Or(j.holdUnsure(), errAgain)
 }
 
 // redate signs an edit anew with its true date. Of several in a row only the last goes out, so none can pass another.
@@ -83,9 +83,9 @@ func (j *job) base() *posting.Record {
 	return base
 }
 
-// holdUnsure ends an attempt. If the disk fails, the next comes here again.
+// holdUnsure leaves the edit to its member. If the disk fails, the next attempt comes here again.
 func (j *job) holdUnsure() error {
-	return cmp.Or(j.changeCaution(func(c caution) caution { c.Unsure = true; return c }), errAgain)
+	return j.changeCaution(func(c caution) caution { c.Unsure = true; return c })
 }
 
 // holdIfContested follows the admission of any write. That shows only a version which supersedes it.
@@ -101,14 +101,20 @@ func (j *job) holdIfContested(r report) report {
 		}
 		versions = []*posting.Record{found}
 	}
-	if !slices.ContainsFunc(versions, j.isContestedBy) {
+	i := slices.IndexFunc(versions, j.isContestedBy)
+	if i < 0 {
 		return r
 	}
-	return report{err: j.holdUnsure()}
+	if err := j.holdUnsure(); err != nil {
+		return report{err: err}
+	}
+	j.Former = append(j.Former, versions[i].Raw) // so that a confirm answers for it
+	return report{err: cmp.Or(j.save(), errAgain)}
 }
 
 func (j *job) isContestedBy(other *posting.Record) bool {
-	if other == nil || !rivals(j.record, other) || !other.IsEdit() || other.Text == j.record.Text || j.jobOf(other) != nil {
+	isRival := other != nil && rivals(j.record, other) && other.IsEdit() && other.Text != j.record.Text
+	if !isRival || j.jobOf(other) != nil {
 		return false
 	}
 	saved := j.SavedPost(other.ID)
@@ -148,10 +154,13 @@ func (j *job) editAnew(ctx context.Context) (api.State, error) {
 	if err != nil {
 		return "", err
 	}
+	key, accepted := taskKey(anew.ID, anew.Sum), j.Verifier.Now().UnixMicro()
+	j.signedAnew.Store(string(key), j.intakeNow())
+	defer j.signedAnew.Delete(string(key))
 	err = j.withdraw(errReposted, func(w store.Writer, t task) error {
-		t.Record, t.Slot, t.Guessed = anew.Raw, posting.Slot{}, !j.Clock.Confirmed()
+		t.Record, t.Slot, t.Guessed, t.Accepted = anew.Raw, posting.Slot{}, !j.Clock.Confirmed(), accepted
 		t.Caution = j.caution.Load().confirmed(j.heard(anew.Author), false)
-		return t.put(w, taskKey(anew.ID, anew.Sum))
+		return t.put(w, key)
 	})
 	if err != nil {
 		return "", err

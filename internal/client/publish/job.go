@@ -51,9 +51,7 @@ type job struct {
 	imported bool
 	// justRead is the network's version of a profile, for an edit's first attempt.
 	justRead *posting.Record
-	// submitted is when the write was accepted, by the lease clock, or long ago after a restart.
-	// stepped is the clock's Stepped as of then.
-	submitted, stepped time.Duration
+	intake
 	// inTouch is like vigil, but counts calls at the gate too.
 	vigil, inTouch vigil
 	// unsent is the post of a delete that ends without a tombstone.
@@ -93,3 +91,11 @@ type job struct {
 	hasPass bool
 	atGate  api.Obstacle
 }
+
+// intake is when a write was accepted. It does not outlast a restart.
+type intake struct {
+	// submitted is by the lease clock, and so long ago after a restart. stepped is the clock's Stepped as of then.
+	submitted, stepped time.Duration
+}
+
+func (p *Publisher) intakeNow() intake { return intake{p.Clock.Elapsed(), p.Clock.Stepped()} }

@@ -65,11 +65,11 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 	}
 	j := p.newJob(key, t, record)
 	j.overCount, j.alongside, j.unheardOf = overCount, alongside, origin.New && record.Kind == posting.Post
-	j.justRead, j.submitted, j.imported = origin.current, p.Clock.Elapsed(), origin.Imported
+	j.justRead, j.intake, j.imported = origin.current, p.intakeNow(), origin.Imported
 	// A purge of any age deletes a post that is dated before it.
 	isBackdated := now.Sub(record.ID.Time()) > api.PurgeSettles
 	j.vigil, j.inTouch = vigil{last: j.submitted, broken: isBackdated}, vigil{last: j.submitted}
-	j.untold, j.stepped = true, p.Clock.Stepped()
+	j.untold = true
 	p.start(j)
 	return j, nil
 }
@@ -149,6 +149,9 @@ func (p *Publisher) resumeTask(key []byte, t task, record *posting.Record) {
 	}
 	j := p.newJob(key, t, record)
 	j.inOutbox.Store(true)
+	if at, ok := p.signedAnew.Load(string(key)); ok {
+		j.intake, _ = at.(intake)
+	}
 	j.vigil.broken = true
 	j.counted = t.Slot.Period // replicas may hold its claim from before a restart
 	p.start(j)

@@ -12,7 +12,7 @@ import (
 	"github.com/murmur-search/murmur/internal/node"
 )
 
-// rivalEdits are two devices' offline edits of a post, a minute apart, which the phone's clock puts the other way round.
+// rivalEdits are two devices' offline edits of a post, a minute apart, which the phone's clock puts in reverse.
 type rivalEdits struct {
 	*World
 	phone, laptop *Peer

@@ -129,3 +129,26 @@ func TestConfirmingAHeldEditOfAPostLeavesTheNextHeld(t *testing.T) {
 		expectTexts(w, map[string]string{"ferry": "ferry two", "one": "", "ten": ""})
 	})
 }
+
+func TestAHeldEditOfAPostIsConfirmedOffline(t *testing.T) {
+	bothWays(t, "restartsAgain", func(_ *testing.T, w *World, restartsAgain bool) {
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		post := w.Save(phone, api.Draft{Text: "ferry nine"})
+		w.RestartOffline(phone, 0)
+		correct(w, phone, post, "ferry noon", api.Pending)
+		correct(w, laptop, post, "ferry ten", api.Saved)
+		w.RestartOffline(phone, 0)
+		Offline(phone, false)
+		held := w.ExpectHeld(phone, api.ByVersion)[0]
+		w.RestartOffline(phone, map[bool]time.Duration{false: -time.Hour}[restartsAgain])
+		Must(phone.Confirm(w.Ctx, held.ID))
+		if restartsAgain {
+			w.RestartOffline(phone, 0)
+		}
+		Offline(phone, false)
+		w.Drain(phone)
+		time.Sleep(Due)
+		expectTexts(w, map[string]string{"ferry": "ferry noon", "ten": ""})
+	})
+}

@@ -28,6 +28,7 @@ A confirm signs a held edit anew with the present time. The device's own later e
 | Correct it by the clock's present error, after a restart | The clock may have been right at the edit. |
 
 **What went wrong.** At first only a later edit ended a held one. With two held, a delete took the place of one, and the other looked for the tombstone just before it came, and stayed held.
+An edit that was confirmed offline was held again: its new job looked like one from before a restart, and had forgotten its rival. It now keeps both the moment and the rival.
 
 **Cost.** In the second and third rows a member is asked though nobody else has edited. The last row takes one more read.
 
