@@ -9,6 +9,7 @@ import (
 )
 
 // editAfterLaptop has a phone that has started offline edit a post after the laptop has, and then come online.
+// One with a wrong clock restarts first, which leaves it no way to date its edits.
 func editAfterLaptop(w *World, ahead time.Duration, texts ...string) (*Peer, api.Receipt) {
 	phone := w.Phone()
 	laptop := w.LaptopOf(phone)
@@ -19,6 +20,9 @@ func editAfterLaptop(w *World, ahead time.Duration, texts ...string) (*Peer, api
 	time.Sleep(time.Minute)
 	for _, text := range texts {
 		correct(w, phone, post, text, api.Pending)
+	}
+	if ahead != 0 {
+		w.RestartOffline(phone, ahead)
 	}
 	Offline(phone, false)
 	return phone, post
@@ -88,6 +92,10 @@ func TestAFastClocksEarlierEditOfAPostUndoesNoLaterOne(t *testing.T) {
 		Offline(phone, false)
 		time.Sleep(2 * time.Minute)
 		expectTexts(w, map[string]string{"ferry": "ferry ten", "noon": ""})
+		if !restarts {
+			w.ExpectListed(phone)
+			return
+		}
 		Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByVersion)[0].ID))
 		time.Sleep(Due)
 		expectTexts(w, map[string]string{"ferry": "ferry noon", "ten": ""})
@@ -119,5 +127,28 @@ func TestConfirmingAHeldEditOfAPostLeavesTheNextHeld(t *testing.T) {
 		}
 		time.Sleep(Due)
 		expectTexts(w, map[string]string{"ferry": "ferry two", "one": "", "ten": ""})
+	})
+}
+
+func TestAHeldEditOfAPostIsConfirmedOffline(t *testing.T) {
+	bothWays(t, "restartsAgain", func(_ *testing.T, w *World, restartsAgain bool) {
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		post := w.Save(phone, api.Draft{Text: "ferry nine"})
+		w.RestartOffline(phone, 0)
+		correct(w, phone, post, "ferry noon", api.Pending)
+		correct(w, laptop, post, "ferry ten", api.Saved)
+		w.RestartOffline(phone, 0)
+		Offline(phone, false)
+		held := w.ExpectHeld(phone, api.ByVersion)[0]
+		w.RestartOffline(phone, map[bool]time.Duration{false: -time.Hour}[restartsAgain])
+		Must(phone.Confirm(w.Ctx, held.ID))
+		if restartsAgain {
+			w.RestartOffline(phone, 0)
+		}
+		Offline(phone, false)
+		w.Drain(phone)
+		time.Sleep(Due)
+		expectTexts(w, map[string]string{"ferry": "ferry noon", "ten": ""})
 	})
 }
