@@ -78,8 +78,10 @@ func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, padded bo
 	})
 	p.read = wire.Read{
 		Shard: src.shard, Filter: s.pool.matcher.Filter, Low: low, High: src.high, Limit: uint8(p.wanted + s.slack), Handovers: math.MaxUint8,
-		Proofs: s.proofs, Doubted: src.mayHold(s.doubted), Relaying: s.relaying, Have: have[:min(len(have), 2*p.wanted)],
+		Doubted: src.mayHold(s.doubted), Relaying: s.relaying, Have: have[:min(len(have), 2*p.wanted)],
 		Admitting: s.admitting,
+		// Whoever asks for some IDs wants to know what has become of them, and may have no record for a mark to bear on.
+		Proofs: s.proofs || len(s.doubted) > 0,
 	}
 	// A stretch that was begun must be ranked to its end. Any other can end where its page does.
 	p.read.Fitting = !s.pool.matcher.Past.IsZero()

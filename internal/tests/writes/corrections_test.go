@@ -214,6 +214,29 @@ func TestALiveSearchFollowsEdits(t *testing.T) {
 	})
 }
 
+func TestALiveSearchFollowsABurstOfEditsBelowThePostsThatItHolds(t *testing.T) {
+	InWorld(t, 6, 100_000, func(t *testing.T, w *World) {
+		const given, edited = 1050, 20
+		phone, s := w.Phone(), w.Watch(w.Peers[3], "ferry")
+		var posts []api.Receipt
+		for range given {
+			posts = append(posts, w.Save(phone, api.Draft{Text: fmt.Sprint("ferry ", len(posts))}))
+		}
+		time.Sleep(time.Minute)
+		var edits sync.WaitGroup
+		for _, post := range posts[:edited] {
+			edits.Go(func() { correct(w, phone, post, "tram", api.Saved) })
+		}
+		edits.Wait()
+		time.Sleep(30 * time.Second)
+		s.Mu.Lock()
+		defer s.Mu.Unlock()
+		if len(s.Shown) != given-edited {
+			t.Errorf("the stream shows %d posts, want %d", len(s.Shown), given-edited)
+		}
+	})
+}
+
 func TestTheOldWordsGoThoughTheEditingDeviceIsLost(t *testing.T) {
 	var ignoring Ignoring
 	InEmptyWorld(t, ignoring.Tune, func(_ *testing.T, w *World) {

@@ -6,4 +6,7 @@
 
 **Fix.** It keeps the revision of each edited post that it has given, and any edit follows a first version. So `edited` too is now said for every post that it looks after. The same run then missed no change, and heard edits 1,161 posts back.
 
-**Test.** `TestAStreamFollowsTheEditsOfAnyPostThatItGave`.
+**That was half of it.** Of 55 such edits in a row, streams reported 14 and 38. A page gives over three tombstones only as marks, and a reader follows a mark up only for a record that it holds. Our first test's stage always gave the record.
+A read of some ids now asks for their tombstones in full.
+
+**Tests.** `TestAStreamFollowsTheEditsOfAnyPostThatItGave` and `TestALiveSearchFollowsABurstOfEditsBelowThePostsThatItHolds`.
