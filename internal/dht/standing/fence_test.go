@@ -1,14 +1,12 @@
 package standing
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/ring"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/long"
 )
 
@@ -157,15 +155,11 @@ func TestAQuarterOfALargeNetworkIsFencedByItsNeighbours(t *testing.T) {
 	}
 }
 
-func TestKnownBugSomeRangesStayUnfencedAfterAThirdIsLost(t *testing.T) {
+func TestAThirdOfALargeNetworkIsFencedByItsFlanks(t *testing.T) {
 	long.Test(t)
-	stuck, all := loseFiveOfEach(t, 15)
-	knownbug.Always(t, func() error {
-		if stuck > 0 {
-			return fmt.Errorf("%d of %d ranges save nothing", stuck, all)
-		}
-		return nil
-	})
+	if stuck, all := loseFiveOfEach(t, 15); stuck > 0 {
+		t.Errorf("%d of %d ranges save nothing", stuck, all)
+	}
 }
 
 func TestASideWithNoMarginFencesNobody(t *testing.T) {
