@@ -192,9 +192,11 @@ func (j *Judge) Conclude(now time.Duration, findings []Finding) {
 	switch j.pause = max(2*j.pause, firstPause); {
 	case j.verdict == Untested && f.Outcome != Void:
 		j.pause = firstPause // a new network may be waiting for this peer
+	case f.Outcome.vague() && j.vague == 1: // it bears out no verdict, and the next round may
+		j.pause = min(j.pause, openPause)
 	case j.verdict == Unreachable && j.blocked:
 		j.pause = min(j.pause, restPause)
-	case j.verdict != Reachable || j.failures > 0 || f.Outcome == Void || f.Outcome.vague() && j.vague == 1:
+	case j.verdict != Reachable || j.failures > 0 || f.Outcome == Void:
 		j.pause = min(j.pause, openPause)
 	case j.sighting.seconded || j.advertised.IsValid() && j.advertised != j.addr:
 		j.pause = watchPause

@@ -107,6 +107,11 @@ func TestTranscripts(t *testing.T) {
 			seen disguised | home=familiar | unreachable 4s
 			seen disguised | home=blocked  | unreachable 8s
 			seen disguised | home=passed   | reachable home 10m0s`},
+		{"a round in which nobody was blocked is soon repeated", Judge{verdict: Unreachable, blocked: true,
+			noStrangers: true, pause: time.Minute}, 5, `
+			seen disguised | home=blocked  | unreachable 2m0s
+			seen disguised | home=familiar | unreachable 16s
+			seen disguised | home=familiar | unreachable 32s`},
 		{"a firewall that closes is found with no stranger left", Founder(home, 0), 6, `
 			home routine           | home=familiar | reachable home 1s
 			home disguised routine | home=blocked  | reachable home 1s

@@ -37,3 +37,9 @@ A packet to an old address leaves an entry in the NAT, which then gives everythi
 Replying to a forwarded address would not help, since no forwarding can be proven. Not tried: two minutes of silence, or a new port.
 
 **Tests.** `TestMoversBehindNATsThatChangePortsFindEachOther`, `TestADeathWhileThreeOfFiveChangeSubnetsLeavesNoFlag`, `TestANetworkComesBackAfterRoutersRestartWithNewAddresses`, `TestSleepersThatWakeInAnyOrderBecomeOneNetwork`, `TestWhatASearchCallsFor`, `TestARevivalForgetsNoAbsentee` and `model/revive.pml`.
+
+## A vague round counted as a NAT
+
+`TestANetworkComesBackAfterRoutersRestartWithNewAddresses` failed on two or three seeds in 100, and we had blamed the rest of idle clients. But a peer with under eight contacts never rests.
+In the one failure that we traced, a mover's first round after its port had opened was vague: only familiar peers knocked. It doubled its pause to 128 s, as if a stranger had been blocked.
+Now a first vague finding is followed within 16 s under any verdict, as it already was for a reachable peer. Sixty seeds pass, which is too few to show that this was the only cause.
