@@ -66,11 +66,7 @@ func (p *Publisher) NewestVersion(
 	if id = p.Current(id); !id.By(author) {
 		return nil, false, api.Errorf(api.ErrForbidden, "the post is another identity's")
 	}
-	var pending *posting.Record
-	err = p.ownTasks(&id, func(_ []byte, _ task, record *posting.Record) bool {
-		pending = posting.Merge(pending, record)
-		return true
-	})
+	pending, err := p.newestPending(id)
 	switch {
 	case err != nil:
 		return nil, false, err
@@ -80,6 +76,9 @@ func (p *Publisher) NewestVersion(
 		return nil, false, errDeleted
 	}
 	found, sure := p.Find(ctx, shard.Author(author, shard.Posts), id)
+	if pending, err = p.newestPending(id); err != nil { // it may have got its true date meanwhile
+		return nil, false, err
+	}
 	switch post = posting.Merge(posting.Merge(pending, p.SavedPost(id)), found); {
 	case post == nil && sure:
 		return nil, false, errNoSuchPost
@@ -91,12 +90,22 @@ func (p *Publisher) NewestVersion(
 	return post, sure || post == pending, nil
 }
 
+func (p *Publisher) newestPending(id posting.ID) (pending *posting.Record, err error) {
+	err = p.ownTasks(&id, func(_ []byte, _ task, record *posting.Record) bool {
+		pending = posting.Merge(pending, record)
+		return true
+	})
+	return pending, err
+}
+
 // Revise publishes an edit.
 func (p *Publisher) Revise(ctx context.Context, r Revising) (api.State, error) {
 	if r.Edit.IsOriginal() {
 		return api.Saved, nil
 	}
-	t := task{Record: r.Edit.Raw, Guessed: !p.Clock.Confirmed()}
+	// An edit is dated after its base, and so takes over a guess that lies ahead.
+	followsGuess := r.Base.Revision.Time().Sub(p.Verifier.Now()) > rightEnough
+	t := task{Record: r.Edit.Raw, Guessed: !p.Clock.Confirmed() || followsGuess}
 	if r.Edit.Supersedes(r.Base) {
 		t.Former = [][]byte{r.Base.Raw}
 	}

@@ -102,6 +102,26 @@ func TestAFastClocksEarlierEditOfAPostUndoesNoLaterOne(t *testing.T) {
 	})
 }
 
+func TestAnEditOnTopOfAFastClocksUndoesNoLaterOne(t *testing.T) {
+	InWorld(t, 7, 100, func(_ *testing.T, w *World) {
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		post := w.Save(phone, api.Draft{Text: "ferry nine"})
+		w.RestartOffline(phone, 5*time.Minute)
+		correct(w, phone, post, "ferry one", api.Pending)
+		w.RestartOffline(phone, 5*time.Minute)
+		Offline(phone, false)
+		time.Sleep(time.Minute)
+		Must(phone.Edit(w.Ctx, post.ID, api.Edit{Text: "ferry two"}))
+		time.Sleep(time.Minute)
+		expectTexts(w, map[string]string{"ferry": "ferry two", "one": ""})
+		correct(w, laptop, post, "ferry ten", api.Saved)
+		time.Sleep(5 * time.Minute)
+		expectTexts(w, map[string]string{"ferry": "ferry ten", "one": "", "two": ""})
+		w.ExpectListed(phone)
+	})
+}
+
 func TestADevicesOwnEditsOfAPostHoldNoneOfItsOthers(t *testing.T) {
 	InWorld(t, 7, 100, func(_ *testing.T, w *World) {
 		phone := w.Phone()

@@ -35,3 +35,8 @@ An edit that was confirmed offline was held again: its new job looked like one f
 **Test.** `TestTheLaterEditOfAPostWinsWhateverTheClockAndOrder`, `TestAnEditOfAPostThatCannotBeDatedIsHeld`, `TestAnEditOfAPostLosesNothingByAClockThatIsPutRight` and those in `slowclockedits_test.go`.
 
 **Expected to fail:** `TestKnownBugAnEditKeepsTheDateOfAClockThatARestartPutRight`.
+
+## An edit on top of a guess
+
+An edit is dated after its base. One that was made online, on top of a pending edit with a fast clock's date, took that date over and was never checked. When the date came, it undid another device's later edit.
+Now an edit whose base lies ahead is a guess too, and so gets its true date. `TestAnEditOnTopOfAFastClocksUndoesNoLaterOne` fails without that.
