@@ -60,10 +60,10 @@ func (r *Replica) take(
 // isBulk reports whether copies are to be logged as a span. Every neighbour must then compare it before this peer
 // counts towards its lease again. So what they have stored lately is logged by its tags, which they know.
 //
-// That is all that a peer lacks soon after a lease, however it is dated, except what it has drained. Otherwise a stream
-// of profiles or old posts would turn each comparison into a span, and each span into more comparisons.
+// That is all that a peer lacks soon after an unflagged lease, however it is dated, except what it has drained.
+// Otherwise a stream of profiles or old posts would turn each comparison into a span, and each span into more.
 func (r *Replica) isBulk(copies []shard.Entry, in *stretch, firstCopy bool) bool {
-	now, wasLeased := r.Clock.Now(), in != nil && in.AsOf > 0 && r.Clock.Elapsed()-in.AsOf < loggedAge
+	now, wasLeased := r.Clock.Now(), in != nil && in.AsOf > 0 && !in.Partial() && r.Clock.Elapsed()-in.AsOf < loggedAge
 	return bulkAbove < quorum.Count(copies, func(e shard.Entry) bool {
 		if e.Record != nil && wasLeased {
 			return len(r.handoversAt(e.Shard, e.Shard.OrderOf(e.Record.ID))) > 0

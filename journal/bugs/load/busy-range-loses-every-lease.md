@@ -94,6 +94,8 @@ Here 28 members have a range whose holders upload 250 kbit/s, and whose fifth re
 | Before | 47, 6, 10, 28, 56, 33, 50, 48, 9 | 233 | 4 |
 | After | 2, 6, 8, 28, 25, 37, 21, 5, 11 | 5 | 0 |
 
+**Not after a flagged lease.** Our first form counted those too. But such a set may lack a whole range, which it then logged by tags. `TestACutDoesNotEndAWaitWithLastCopies` stayed flagged in six seeds of eight, and passes in those six since. The table is of the first form.
+
 The seconds that remain are want of upload: pulls are refused, and then end until the next poll. `TestAReplicaWithALeaseLogsOldRecordsThatItLackedByTheirTags` fails without the fix.
 
 ## What is left
