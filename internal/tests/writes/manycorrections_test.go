@@ -30,12 +30,16 @@ func TestRandomEditsAndDeletesOfPostsEndAlikeUnderEveryWord(t *testing.T) {
 			ids = append(ids, w.Save(devices[i%3], api.Draft{Text: text}).ID)
 			want[ids[i]] = text
 		}
+		undatable := map[string]bool{} // the texts that were pending at a restart of their device
 		for step := range 70 {
 			device, id := devices[rng.IntN(3)], ids[rng.IntN(len(ids))]
 			switch act := rng.IntN(30); {
 			case act < 6:
 				Offline(device, act < 3)
 			case act < 9:
+				for _, write := range Must(device.Pending(w.Ctx)) {
+					undatable[write.Text] = true
+				}
 				w.Restart(device)
 			case act == 9:
 				w.Tune = nil // or it would come back as a client
@@ -59,7 +63,7 @@ func TestRandomEditsAndDeletesOfPostsEndAlikeUnderEveryWord(t *testing.T) {
 			Offline(device, false)
 		}
 		for _, device := range devices {
-			w.Drain(device)
+			w.Eventually("nothing is pending", func() bool { return answerHolds(w, device, undatable, want) == 0 })
 		}
 		time.Sleep(time.Minute)
 		for _, word := range words {
@@ -67,6 +71,22 @@ func TestRandomEditsAndDeletesOfPostsEndAlikeUnderEveryWord(t *testing.T) {
 		}
 		expectNoDuties(w)
 	})
+}
+
+// answerHolds does as a member who knows which text came last, and returns the number of pending writes.
+func answerHolds(w *World, device *Peer, undatable map[string]bool, last map[string]string) int {
+	pending := Must(device.Pending(w.Ctx))
+	i := slices.IndexFunc(pending, func(write api.PendingWrite) bool { return write.Held != "" })
+	switch {
+	case i < 0:
+	case pending[i].Held != api.ByVersion || !undatable[pending[i].Text]:
+		w.T.Fatalf("a write that needs no question is held: %+v", pending[i])
+	case pending[i].Text == last[pending[i].Post]:
+		Must(device.Confirm(w.Ctx, pending[i].ID))
+	default:
+		Must(device.Cancel(w.Ctx, pending[i].ID))
+	}
+	return len(pending)
 }
 
 // expectUnder checks that a word finds those of some texts, by id, that have it.
