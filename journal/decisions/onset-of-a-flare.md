@@ -56,7 +56,7 @@ Searches for the tag alone in the first 2 s: 24,000 in seeds 1 and 2, and 18,000
 | Seed 5, where the tag had 48 posts before | 7,288; 1,250; 425 | | 6,797; 1,042; 114 |
 
 The command as it stands, with the checker and seed 8, kept all promises before and after. In the flare's first half second, 2,119 of 6,400 searches took over 400 ms before and 86 after, and 65 and 2 were flagged.
-Over its 3 s the tag's p99 went from 563 to 345 ms. Those readers soon have the rumour, so the later seconds are too kind. Nothing here has run at full size.
+Over its 3 s the tag's p99 went from 563 to 345 ms. Those readers soon have the rumour, so the later seconds are too kind. [At full size](../measurements/where-the-time-goes.md#the-second-table) the tag's p99 then fell from 828 to 355 ms.
 
 **Cost.** More searches for the tag with a word were flagged: 41, 30 and 52 of 6,000 became 60, 56 and 77, in seeds 4, 6 and 7. We did not trace those. Two peers can now make one contact advise relays for a moment, where it took six.
 In a storm of 800 peers at five times the load, three seeds had p99s of 497, 458 and 463 ms before. Two runs of each gave 446 to 499 ms after, and the bytes of a search stayed within 2%.

@@ -2,7 +2,7 @@
 
 The main job at full size: the storm on 400,000 peers, with 30,000 searches and 5,000 posts a second, and a flare of 12,000 and 1,500 more from second 15 on. [The lab's `time.txt`](../../docs/verify/lab.md#where-the-time-goes) has the method.
 
-**A typical search is within twice its limit, and the slowest 1% are at three times theirs.** The quick ones wait for links. The slow ones wait for the 1% of members that have used up their upload, and for the further rounds that follow.
+**A typical search takes 1.6 times its limit. The slowest 1% took three times theirs, and now take 2.6 times.** The quick ones wait for links. The slow ones wait for the 1% of members that have used up their upload, and for the further rounds that follow.
 
 ## The first table
 
@@ -73,3 +73,54 @@ The machines move in step, so only loading and checking have a first and a last.
 They mostly waited for the slowest of the moment. One lost 36% of its processor time to its host over the traffic, and one 52% in a sample of 4 s. With every core busy, the traffic would have taken 450 s.
 
 **Posts have no figure.** The stop marked every post that had ever been pending as away, so the report gave them a p99.9 of 2 s. The last run of this size had that fault too, and we took it for a lack of polls. It is fixed.
+
+## The second table
+
+This is bee10588, with the same command and seed, after [two cures for a flare's onset](../decisions/onset-of-a-flare.md) that were made without it. The clock was slowed 16 times, on 100 machines.
+**Only 12 machines' records survived,** with 205,885 timed searches. The machines' time ran short, so we stopped it after 43 s. Five machines then never finished stopping their peers, and the rest waited for those. We did not trace that.
+The twelve were valid, and we do not know that of the others.
+
+| Raw waits, ms | Half | 90% | 99% | The last | 99% in the first table |
+|---|--:|--:|--:|--:|--:|
+| A search has its first route | 63 | 100 | 154 | 1,099 | 154 |
+| Its first page | 102 | 168 | 287 | 1,206 | 304 |
+| **Its answer** | **153** | **262** | **576** | **1,753** | **649** |
+| Before the flare | 154 | 245 | 492 | 1,750 | 486 |
+| In the flare's first 3 s | 155 | 261 | **576** | 1,750 | **998** |
+| Later in the flare | 152 | 269 | 618 | 1,753 | 613 |
+| One word | 148 | 228 | 461 | 1,750 | 444 |
+| Several words | 165 | 298 | 691 | 1,753 | 716 |
+| The hot tag | 107 | 206 | **355** | 1,750 | **828** |
+| The hot tag and a word | 180 | 336 | 1,055 | 1,750 | 1,131 |
+| People | 169 | 283 | 631 | 1,454 | 612 |
+| A post is saved; the limit is 290 at the median | 792 | 7,654 | | | |
+
+| A search's critical path, mean ms | The quickest 90% | The next 9% | The slowest 1% | Share of the slowest that lost most here |
+|---|--:|--:|--:|--:|
+| Waiting for links: the first lookup and read | 125 | 174 | 183 | 1% |
+| Further lookups and reads | 7 | 90 | 305 | **54%** |
+| Waiting out peers that did not answer | 4 | 24 | 125 | 13% |
+| Held in the reader's upload queue, or by the callee | 3 | 11 | 108 | 11% |
+| Being refused by a busy peer | 1 | 8 | 77 | 10% |
+| Sending a request again | 3 | 21 | 62 | 8% |
+| Pausing, with no call out | 1 | 4 | 40 | 4% |
+| Sending bytes, and computing | 7 | 8 | 13 | 0 |
+| In all | 150 | 340 | 913 | |
+
+- **The flare's first second is like the others.** 3.2% of its searches took over 400 ms, from 19%. Before it, that share was 1.9% in both runs, and after it 3.0 and 3.1%. So nothing else moved. Members were as busy as before, and 0.86% of answers were flagged.
+- **Posts fall behind.** 13% took over 2 s at first, and 26% at the end. 6.3% were pending at the stop, and so were 1% of those from the first seconds. The commonest obstacles were a home's or a lane's upload, and silent replicas.
+- **The checker found 12 silent gaps, which we take for its own.** Each was a search for a person by the name that they began with. An author's writes all fall to one machine, and all twelve fall to the five whose writes were lost, which chance would not do. So they had probably been renamed. The checker should excuse such authors, and does not.
+
+## What stands in the way
+
+The aim is twice the limit, or a p99 of 440 ms. Even before the flare it is 490.
+
+| Obstacle | The measurement | What was tried |
+|---|---|---|
+| **A word's seven holders answer about 30 different queries a second,** where their links allow 95. Relays cannot merge those, and every lane gets every read. | 1% of members are at their budget while the median uses 27%. 21% of searches for several words that are each in 0.5 to 3% of posts take over 400 ms, and 10% are flagged at 3 to 10%. | [Ranking readers alike](limits.md#a-sets-readers-tried-and-removed) tripled a swamped set's answers, and hurt a swamped network. |
+| **Lanes take further rounds.** | Those are the worst use in 54% of the slowest 1%. | [Three rules](../decisions/wide-rivals.md) for a wide second term gained nothing. |
+| **A right answer waits for four holders, and then for the rest.** | The first page comes at 102 ms, and the answer at 153. | That is [the price](../decisions/hearing-holders.md) of defeating four liars. |
+| **One liar can send a reader through 64 lanes.** | Eight of the 99 slowest | Looking in only a few would let four liars hide a post. The claimant could show its seal, which no page carries yet. Not built. |
+
+So the busy few need less to do, or their reads must spread. The first row is the one to attack: more copies of a word that many different queries read, or pages that cost a holder less.
+[Where the network breaks](limits.md) has the same wall under more load.
