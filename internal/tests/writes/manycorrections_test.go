@@ -30,7 +30,8 @@ func TestRandomEditsAndDeletesOfPostsEndAlikeUnderEveryWord(t *testing.T) {
 			ids = append(ids, w.Save(devices[i%3], api.Draft{Text: text}).ID)
 			want[ids[i]] = text
 		}
-		undatable := map[string]bool{} // the texts that were pending at a restart of their device
+		restarted := map[string]bool{}  // the texts that were pending at a restart of their device
+		editors := map[string][]*Peer{} // by post
 		for step := range 70 {
 			device, id := devices[rng.IntN(3)], ids[rng.IntN(len(ids))]
 			switch act := rng.IntN(30); {
@@ -38,7 +39,7 @@ func TestRandomEditsAndDeletesOfPostsEndAlikeUnderEveryWord(t *testing.T) {
 				Offline(device, act < 3)
 			case act < 9:
 				for _, write := range Must(device.Pending(w.Ctx)) {
-					undatable[write.Text] = true
+					restarted[write.Text] = true
 				}
 				w.Restart(device)
 			case act == 9:
@@ -51,6 +52,9 @@ func TestRandomEditsAndDeletesOfPostsEndAlikeUnderEveryWord(t *testing.T) {
 			default:
 				text := textFor(step)
 				_, err := device.Edit(w.Ctx, id, api.Edit{Text: text})
+				if err == nil {
+					editors[id] = append(editors[id], device)
+				}
 				if _, lives := want[id]; err == nil && lives {
 					want[id] = text
 				} else if err != nil && !errors.Is(err, api.ErrUnavailable) && (lives || !errors.Is(err, api.ErrNotFound)) {
@@ -63,7 +67,8 @@ func TestRandomEditsAndDeletesOfPostsEndAlikeUnderEveryWord(t *testing.T) {
 			Offline(device, false)
 		}
 		for _, device := range devices {
-			w.Eventually("nothing is pending", func() bool { return answerHolds(w, device, undatable, want) == 0 })
+			mayBeHeld := undatable(device, restarted, editors)
+			w.Eventually("nothing is pending", func() bool { return answerHolds(w, device, mayBeHeld, want) == 0 })
 		}
 		time.Sleep(time.Minute)
 		for _, word := range words {
@@ -73,13 +78,21 @@ func TestRandomEditsAndDeletesOfPostsEndAlikeUnderEveryWord(t *testing.T) {
 	})
 }
 
+// undatable tells a device's edits that have met a restart, and another device's edit of their post.
+func undatable(device *Peer, restarted map[string]bool, editors map[string][]*Peer) func(api.PendingWrite) bool {
+	return func(write api.PendingWrite) bool {
+		hasRival := slices.ContainsFunc(editors[write.Post], func(p *Peer) bool { return p != device })
+		return write.Kind == api.EditWrite && write.Held == api.ByVersion && restarted[write.Text] && hasRival
+	}
+}
+
 // answerHolds does as a member who knows which text came last, and returns the number of pending writes.
-func answerHolds(w *World, device *Peer, undatable map[string]bool, last map[string]string) int {
+func answerHolds(w *World, device *Peer, mayBeHeld func(api.PendingWrite) bool, last map[string]string) int {
 	pending := Must(device.Pending(w.Ctx))
 	i := slices.IndexFunc(pending, func(write api.PendingWrite) bool { return write.Held != "" })
 	switch {
 	case i < 0:
-	case pending[i].Held != api.ByVersion || !undatable[pending[i].Text]:
+	case !mayBeHeld(pending[i]):
 		w.T.Fatalf("a write that needs no question is held: %+v", pending[i])
 	case pending[i].Text == last[pending[i].Post]:
 		Must(device.Confirm(w.Ctx, pending[i].ID))

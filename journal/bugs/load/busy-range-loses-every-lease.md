@@ -100,7 +100,7 @@ The seconds that remain are want of upload: pulls are refused, and then end unti
 
 ## What is left
 
-Replicas that restart together have had no lease, so they still log such a stream as spans. With three restarted in that story, and no forger, all six seeds recovered, after 23 to 56 s.
+Replicas that restart together have had no lease, so they still log such a stream as spans. So does a flagged set, for as long as its flag lasts, which we have not run. With three restarted in that story, and no forger, all six seeds recovered, after 23 to 56 s.
 
 The three naps still stop the range for up to about 45 s. Its sleepers return to the set while over 1,000 posts behind, and catch up little faster than new posts come.
 
