@@ -77,7 +77,7 @@ They mostly waited for the slowest of the moment. One lost 36% of its processor 
 ## The second table
 
 This is bee10588, with the same command and seed, after [two cures for a flare's onset](../decisions/onset-of-a-flare.md) that were made without it. The clock was slowed 16 times, on 100 machines.
-**Only 12 machines' records survived,** with 205,885 timed searches. The machines' time ran short, so we stopped it after 43 s. Five machines then never finished stopping their peers, and the rest waited for those. We did not trace that.
+**Only 12 machines' records survived,** with 205,885 timed searches. The machines' time ran short, so we stopped it after 43 s. Five machines then never finished stopping their peers, and the rest waited for those. We did not trace that, and eight small runs that we interrupted all stopped.
 The twelve were valid, and we do not know that of the others.
 
 | Raw waits, ms | Half | 90% | 99% | The last | 99% in the first table |
