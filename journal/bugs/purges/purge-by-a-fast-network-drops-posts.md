@@ -10,7 +10,7 @@ Fixed. **Found by** an independent, model-run test of the fixes to purges. It wa
 
 **Fix.** A replica passes over a cutoff that is dated in the future. And a peer lifts the cutoff of its own purge once that has ended, since it has dealt with all its earlier posts. With only the first half, a post that was offline until the purge's date was still dropped.
 
-**What is left.** Such an offline post on another device, or an app's, cannot be told from one that the purge was meant for. It is dropped as [any fast purge](../../../README.md#known-issues) drops one.
+**What is left.** Such an offline post on another device, or an app's, cannot be told from one that the purge was meant for. It is dropped as [any fast purge](../../../docs/known-issues/README.md) drops one.
 In turn, a post that was pending elsewhere before the purge can go out while the cutoff lies in the future.
 
 **Test.** `TestAPurgeByAFastNetworkStopsNoLaterPost`.
