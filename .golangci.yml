@@ -11,6 +11,7 @@ linters:
     - copyloopvar
     - depguard
     - errorlint
+    - exhaustive
     - misspell
     - nolintlint
     - revive
@@ -134,6 +135,9 @@ linters:
           files: ["**/internal/app/**", "!$test"]
           deny:
             - pkg: github.com/murmur-search/murmur/internal/lab
+    # A switch over a record's action names all five, whether or not it has a default.
+    exhaustive:
+      ignore-enum-members: 'posting\.NoAction$'
     nolintlint:
       require-explanation: true
       require-specific: true
@@ -142,6 +146,9 @@ linters:
       # Unchecked errors of Close, Flush, os.Remove and printing.
       - std-error-handling
     rules:
+      # Every type but posting.Action. The pattern's syntax has no negation.
+      - linters: [exhaustive]
+        text: 'switch of type (?:[^p]|p[^o]|po[^s]|posting\.[^A])'
       # These tests read as stories in the words of their harness.
       - path: internal/tests/
         source: '\. ".*/internal/lab/world"'

@@ -125,20 +125,6 @@ func (j *job) awaitRevision(ctx context.Context) (api.State, error) {
 	return state, err
 }
 
-// completeEdit finishes an edit whose device may be lost, on a slot that the gate lends.
-func (j *job) completeEdit() error {
-	ctx := j.needed()
-	edit, sure := j.Find(ctx, shard.Author(j.record.Author, shard.Posts), j.record.ID)
-	if !sure {
-		return errAgain
-	}
-	if edit == nil || !edit.IsEdit() || j.completeVersion(ctx, holding{}, edit, shard.TermsOf) {
-		return nil
-	}
-	j.awaitNextPeriod(ctx)
-	return errAgain
-}
-
 // cancelEdit leaves the post as it was. An edit that may have gone out can only be followed by another.
 func (j *job) cancelEdit() error {
 	if j.mayBeMade() {

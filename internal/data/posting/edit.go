@@ -43,15 +43,16 @@ func (v Revision) follows(id ID) bool {
 }
 
 // IsEdit reports whether the record is a later version of a post.
-func (r *Record) IsEdit() bool { return r.Kind == Post && r.Revision != Revision{} }
+func (r *Record) IsEdit() bool { return r.Action() == Edit }
 
 // IsOriginal reports whether the record is a post's first version, which displaces nothing.
-func (r *Record) IsOriginal() bool { return r.Kind == Post && r.Revision == Revision{} }
+func (r *Record) IsOriginal() bool { return r.Action() == Original }
 
 // IsRetraction reports whether the record is a tombstone that stands for an edit.
-func (r *Record) IsRetraction() bool { return r.Kind == Tombstone && r.Revision != Revision{} }
+func (r *Record) IsRetraction() bool { return r.Action() == Retraction }
 
-// IsDelete reports whether the record is a tombstone that deletes every version.
+// IsDelete reports whether the record is a tombstone that deletes every version, or a cutoff. Action tells
+// those apart.
 func (r *Record) IsDelete() bool { return r.Kind == Tombstone && r.Revision == Revision{} }
 
 // IsEdit is Record.IsEdit for a well-formed record that is not parsed.
