@@ -165,11 +165,11 @@ func (w *watch) rest() time.Duration {
 	if w.needsHead(now) || len(w.news)+len(w.events)+w.hintFailures > 0 {
 		return 0
 	}
-	until := w.nextPass()
+	pause := w.untilPass(now)
 	for key, h := range w.hints {
 		if w.lacks(key) {
-			until = earlier(until, h.next)
+			pause = min(pause, h.next.Sub(now))
 		}
 	}
-	return until.Sub(now)
+	return pause
 }

@@ -19,21 +19,23 @@ type pass struct {
 // doubt notes a change that no log will name. That calls for a pass now, and another once the change is due.
 func (w *watch) doubt() { w.doubtedAt, w.missed = w.now(), true }
 
-// nextPass returns when one must begin.
-func (w *watch) nextPass() time.Time {
-	now, oldest := w.now(), higher(w.horizon, w.heldFrom)
+func (w *watch) isPassDue() bool { return w.untilPass(w.now()) <= 0 }
+
+// untilPass returns the time until one must begin or go on, which is not positive if it must now.
+func (w *watch) untilPass(now time.Time) time.Duration {
+	oldest := higher(w.horizon, w.heldFrom)
 	if w.sparesReplicas() { // it has no subscriptions to the children in which the posts that it holds may lie
 		oldest, _ = w.heldBelow(oldest)
 	}
 	switch {
 	case w.pass != nil || !w.logs.followed || now.Before(w.passedAt), w.sparesReplicas() && !w.logsTellAll(oldest):
-		return now
+		return 0
 	case w.passedAt.Before(w.doubtedAt):
-		return earlier(w.doubtedAt, now)
+		return 0
 	case w.passedAt.Before(w.doubtedAt.Add(settledAfter)):
-		return earlier(w.doubtedAt, now).Add(settledAfter)
+		return earlier(w.doubtedAt, now).Add(settledAfter).Sub(now)
 	}
-	return w.passedAt.Add(longestRest)
+	return w.passedAt.Add(longestRest).Sub(now)
 }
 
 // heldBelow returns the lowest and the highest of the held posts below an ID, or else that ID twice.
@@ -53,7 +55,7 @@ func (w *watch) heldBelow(limit posting.ID) (lowest, highest posting.ID) {
 // passOn follows a head that was asked for at some time, and reads the next page of a pass if one is due.
 func (w *watch) passOn(now, asked time.Time, reached posting.ID) {
 	if w.pass == nil {
-		if w.nextPass().After(w.now()) {
+		if !w.isPassDue() {
 			return
 		}
 		w.pass = &pass{began: asked, floor: reached}

@@ -157,7 +157,7 @@ func (w *watch) turn() (t turn) {
 
 // needsHead reports whether a turn must read the head, since hints alone will not do.
 func (w *watch) needsHead(now time.Time) bool {
-	return !w.opened || !w.logs.tipping || w.sparesReplicas() || w.headFailures > 0 || !now.Before(w.nextPass())
+	return !w.opened || !w.logs.tipping || w.sparesReplicas() || w.headFailures > 0 || w.untilPass(now) <= 0
 }
 
 func (w *watch) turnWithHead(now time.Time) (t turn) {
@@ -283,7 +283,7 @@ func (w *watch) fill(f finding, q quest) finding {
 // the next page of the pass would read all of its shards.
 func (w *watch) firstPage(size int) quest {
 	enough := w.settled
-	if w.pass == nil && !w.nextPass().After(w.now()) {
+	if w.pass == nil && w.isPassDue() {
 		enough = lower(enough, w.wholeFrom())
 	}
 	return quest{high: shard.Top(), want: size, enough: func() posting.ID { return enough }}

@@ -20,6 +20,7 @@ type stage struct {
 	*testing.T
 	*watch
 	now           time.Time
+	tick          time.Duration // what each reading adds to it
 	posts         []*posting.Record
 	tombstones    []posting.ID
 	down, relayed bool
@@ -32,7 +33,7 @@ type stage struct {
 func newStage(t *testing.T) *stage {
 	s := &stage{T: t, now: noon}
 	s.logged.from = shard.Top()
-	s.watch = newWatch(func() time.Time { return s.now }, func(r *posting.Record) api.Post { return api.Post{ID: r.ID.String(), Text: r.Text, Time: r.ID.Time()} }, s.answer)
+	s.watch = newWatch(func() time.Time { s.now = s.now.Add(s.tick); return s.now }, func(r *posting.Record) api.Post { return api.Post{ID: r.ID.String(), Text: r.Text, Time: r.ID.Time()} }, s.answer)
 	return s
 }
 

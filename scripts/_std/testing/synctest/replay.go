@@ -38,6 +38,7 @@ func labRun(t *testing.T, f func()) {
 	defer func() { cryptorand.Reader = system }()
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	defer runtime.LabEndReplay()
+	runtime.LabMoveClock(os.Getenv("MURMUR_TEST_CLOCK") == "moving")
 	synctest.Run(func() {
 		synctest.Wait()
 		runtime.LabReplay(binary.BigEndian.Uint64(seed[:]))
