@@ -66,11 +66,12 @@ func Count(b wire.Ballot, content shard.Content, holders lease.Set) (Outcome, bo
 		if votes >= Fewest {
 			o.Results = append(o.Results, ref)
 		}
-		if content != shard.Posts && !isSettled(b, ref.Order(), needed) {
-			return Outcome{}, false
-		}
-		if content == shard.Posts && max(votes, len(b.Votes)-votes) < needed { // mostly it is still on its way
+		switch {
+		case votes >= needed || votesAgainst(b, ref.Order()) >= needed:
+		case content == shard.Posts: // mostly it is still on its way
 			o.AsOf = earlier(o.AsOf, posting.FirstAt(ref.Order()).Time().Add(-posting.ClockSlack))
+		case !hasSureVersion(b, ref.Order()):
+			return Outcome{}, false
 		}
 	}
 	return o, true
@@ -112,19 +113,26 @@ func votesFor(b wire.Ballot, candidate int) int {
 	return quorum.Count(b.Votes, func(v wire.Vote) bool { return lists(v, candidate) })
 }
 
-// isSettled reports whether a person is shown in some version, or omitted in all. Versions have the same order.
-func isSettled(b wire.Ballot, order uint64, needed int) bool {
-	lacking := slices.Clone(b.Votes)
+// votesAgainst counts the votes that list no candidate of an order, other than the sure ones. A reference does not say
+// what it is a version of, so a vote that lacks one candidate may have the same post or person in another.
+func votesAgainst(b wire.Ballot, order uint64) int {
+	against := slices.Clone(b.Votes)
 	for i, ref := range b.Candidates {
-		if ref.Order() != order {
-			continue
+		if ref.Order() == order && votesFor(b, i) < neededOf(b) {
+			against = slices.DeleteFunc(against, func(v wire.Vote) bool { return lists(v, i) })
 		}
-		if votesFor(b, i) >= needed {
+	}
+	return len(against)
+}
+
+// hasSureVersion reports whether enough votes list one version of a person. No two people have the same order.
+func hasSureVersion(b wire.Ballot, order uint64) bool {
+	for i, ref := range b.Candidates {
+		if ref.Order() == order && votesFor(b, i) >= neededOf(b) {
 			return true
 		}
-		lacking = slices.DeleteFunc(lacking, func(v wire.Vote) bool { return lists(v, i) })
 	}
-	return len(lacking) >= needed
+	return false
 }
 
 func earlier(a, b time.Time) time.Time { return slices.MinFunc([]time.Time{a, b}, time.Time.Compare) }

@@ -176,3 +176,25 @@ func TestAGapIsNeitherHiddenNorInventedByAFewVotes(t *testing.T) {
 		}
 	}
 }
+
+func TestAPostIsNotLostBetweenItsEdits(t *testing.T) {
+	var edits wire.Refs
+	for version := range byte(Most) {
+		edits = append(edits, refAt(time.Hour, version))
+	}
+	one := func(i int) wire.Refs { return edits[i : i+1] }
+	for name, c := range map[string]struct {
+		lists []wire.Refs
+		want  wire.Refs
+	}{
+		"six edits":                {[]wire.Refs{one(0), one(1), one(2), one(3), one(4), one(5)}, nil},
+		"two edits and four liars": {[]wire.Refs{one(0), one(1), nil, nil, nil, nil}, nil},
+		"one holder that lags":     {[]wire.Refs{one(0), one(1), one(1), one(1), one(1), one(1)}, one(1)},
+		"a liar's ties":            {[]wire.Refs{edits, one(1), one(1), one(1), one(1), one(1)}, one(1)},
+	} {
+		o, ok := Count(ballotOf(edits, c.lists...), shard.Posts, holders)
+		if proves := ok && o.AsOf.Equal(noon); proves != (c.want != nil) || proves && !slices.Equal(o.Results, c.want) {
+			t.Errorf("%s: it has %d results as of %v ago", name, len(o.Results), noon.Sub(o.AsOf))
+		}
+	}
+}
