@@ -2,6 +2,7 @@ package search
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/base64"
 	"slices"
 
@@ -18,10 +19,13 @@ import (
 // maxAhead bounds the results that a cursor names. Beyond it, a walk goes on below them, and is flagged to its end.
 const maxAhead = 400
 
-// fingerprint is the end of a post's ID, which is a hash of all of it.
+// fingerprint is a hash of a post's whole ID. No part of that would do, since an edit names its date and its end freely.
 type fingerprint [9]byte
 
-func fingerprintOf(id posting.ID) fingerprint { return fingerprint(id[idSize-len(fingerprint{}):]) }
+func fingerprintOf(id posting.ID) fingerprint {
+	sum := sha256.Sum256(id[:])
+	return fingerprint(sum[:])
+}
 
 // walk is where a search for posts goes on.
 type walk struct {
@@ -111,8 +115,9 @@ func (w walk) giving(results []*posting.Record) walk {
 	return w
 }
 
-// The first byte after a plain cursor is one of the first two, perhaps with the third.
-const wholeWalk, gappedWalk, onwardFirst = 1, 2, 4
+// The first byte after a plain cursor is one of the first two, perhaps with the third. With 1 or 2, the fingerprints
+// are of another kind.
+const wholeWalk, gappedWalk, onwardFirst = 8, 16, 4
 
 // encode returns a plain cursor if nothing is ahead or passed. Otherwise that holds untouched, and its checksum also covers what follows it:
 //
@@ -146,7 +151,7 @@ func parseWalk(encoded, query string) (walk, error) {
 	if err != nil || size < 0 || size%len(fingerprint{}) != 0 || size > maxAhead*len(fingerprint{}) ||
 		raw[0]&^onwardFirst != wholeWalk && raw[0]&^onwardFirst != gappedWalk ||
 		posting.ID(raw[1:]).Compare(shard.Top()) > 0 {
-		return walk{}, api.Errorf(api.ErrInvalid, "the cursor is damaged")
+		return walk{}, api.Errorf(api.ErrInvalid, "the cursor is damaged, or from an earlier release")
 	}
 	w := walk{high: posting.ID(raw[1:]), untouched: head.high, gapped: raw[0]&gappedWalk != 0}
 	w.onwardFirst = raw[0]&onwardFirst != 0

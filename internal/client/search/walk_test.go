@@ -171,3 +171,15 @@ func TestAWalkGetsOnThoughOneReadTakesAllOfTheUploadAndTheTime(t *testing.T) {
 		}
 	})
 }
+
+// An edit names the end of its ID freely.
+func TestAGivenPostDoesNotStandForAnotherWhoseIDEndsAlike(t *testing.T) {
+	posts := signedPosts(3)
+	twin := &posting.Record{Kind: posting.Post, ID: posts[2].ID}
+	copy(twin.ID[:20], new(posting.FirstAt(posting.OrderAt(noon.Add(time.Second))))[:])
+	_, next := must(parseWalk("", "storm")).page(finding{results: []*posting.Record{twin}}, 20)
+	at, all := must(parseWalk(*next.encode("storm"), "storm")), append([]*posting.Record{twin}, posts...)
+	if results, _ := at.page(at.find(t.Context(), listed(all, 0, 5), 20), 20); !slices.Equal(results, posts) {
+		t.Errorf("the next page has %d of %d posts", len(results), len(posts))
+	}
+}
