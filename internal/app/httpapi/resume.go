@@ -78,9 +78,15 @@ func (s *splice) deletesAmong(ctx context.Context, peer api.Peer, ids []string) 
 
 type givenPost struct {
 	at, edited time.Time
+	// text tells apart the edits that two devices have given one date.
+	text string
 	// stream is the last that gave it.
 	stream  int
 	deleted bool
+}
+
+func (p givenPost) yieldsTo(next api.Post) bool {
+	return next.Edited.After(p.edited) || next.Edited.Equal(p.edited) && next.Text != p.text
 }
 
 // splice makes one stream of several in a row.
@@ -137,13 +143,13 @@ func (s *splice) pass(event api.Event) (_ api.Event, news bool) {
 		}
 		post, given := s.given[event.Post.ID]
 		post.at, post.stream = event.Post.Time, s.stream
-		if given && !event.Post.Edited.After(post.edited) {
+		if given && !post.yieldsTo(event.Post) {
 			s.given[event.Post.ID] = post
 			return event, false
 		} else if given && !post.deleted {
 			event.Kind = api.EventEdited
 		}
-		post.edited, post.deleted = event.Post.Edited, false
+		post.edited, post.text, post.deleted = event.Post.Edited, event.Post.Text, false
 		s.given[event.Post.ID] = post
 	case api.EventDeleted:
 		if post, given := s.given[event.ID]; post.deleted || s.isBeforeFirst(event.ID) {

@@ -143,3 +143,14 @@ func TestAStreamPassesOnWhatItFindsBelowItsSince(t *testing.T) {
 		}
 	}
 }
+
+// Two devices that edit on top of a fast clock's version give their edits the same date.
+func TestAStreamPassesOnAnEditWithTheDateOfTheLast(t *testing.T) {
+	version := func(kind api.EventKind, text string) api.Event {
+		return api.Event{Kind: kind, Post: api.Post{ID: "a", Text: text, Edited: time.Unix(1, 0)}}
+	}
+	stream := []api.Event{version(api.EventPost, "first"), version(api.EventEdited, "second")}
+	if sent := followFor(t, &restartingPeer{streams: [][]api.Event{stream}}, time.Minute); !strings.Contains(sent, "second") {
+		t.Errorf("it sent %q", sent)
+	}
+}

@@ -112,7 +112,7 @@ func (r *Reader) oneAuthor(query *text.Query, muted func(posting.Key) bool) find
 		isAnothers = isAnothers && len(q.only) == 0
 		q.held = without(q.held, func(held *posting.Record) bool { return held.Author != *query.From })
 		isMuted := muted(*query.From)
-		needed := !isAnothers && (!isMuted || len(q.held) > 0) // for the deletes of those
+		needed := !isAnothers && (!isMuted || len(q.held) > 0) // for the deletes and edits of those
 		if sent := byAnyone(query); needed && r.poolFor(home.Shard, sent, query, q) != nil {
 			p, c := r.scanAuthor(ctx, home.Shard.Home, func() *scan {
 				s := r.scanFor(home.Shard, r.poolFor(home.Shard, sent, query, q), q)
@@ -120,7 +120,7 @@ func (r *Reader) oneAuthor(query *text.Query, muted func(posting.Key) bool) find
 				return s
 			})
 			if f, covered = findingOf(p, c, q), &c; isMuted {
-				f.results = nil
+				f = f.hidden()
 			}
 		}
 		for _, term := range matcher.Terms() {

@@ -52,8 +52,10 @@ type finding struct {
 	progressed, finished, doubtful bool
 	// deleted are the IDs of the tombstones that were met.
 	deleted []posting.ID
-	// revised are the retractions that were met, and the edits that do not match.
+	// revised are the retractions that were met, and the edits that are no results.
 	revised []*posting.Record
+	// overlaps says that several of its parts can find one post, so that an edit may move it from one to another.
+	overlaps bool
 	// relayed says that the query has relays, and so a crowd of readers. relayCount is about how many, if known.
 	relayed    bool
 	relayCount int
@@ -75,13 +77,27 @@ func findingOf(p *pool, c coverage, q quest) finding {
 		f.floor = c.floor
 	}
 	f.results = c.undisputed(p, f.floor)
-	for _, shadow := range p.versions(p.low, func(v version) bool { return !v.matches }) {
-		if shadow.IsDelete() {
-			f.deleted = append(f.deleted, shadow.ID)
-		} else if shadow.IsEdit() || shadow.IsRetraction() {
-			f.revised = append(f.revised, shadow)
+	f.passOver(p.versions(p.low, func(v version) bool { return !v.result }))
+	return f
+}
+
+// passOver notes what some records that are no results say about the earlier versions of their posts.
+func (f *finding) passOver(records []*posting.Record) {
+	for _, r := range records {
+		switch r.Action() {
+		case posting.Delete:
+			f.deleted = append(f.deleted, r.ID)
+		case posting.Edit, posting.Retraction:
+			f.revised = append(f.revised, r)
+		case posting.Original, posting.Cutoff, posting.NoAction:
 		}
 	}
+}
+
+// hidden returns the finding without results.
+func (f finding) hidden() finding {
+	f.passOver(f.results)
+	f.results = nil
 	return f
 }
 

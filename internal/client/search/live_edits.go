@@ -6,27 +6,29 @@ import (
 )
 
 // A log or a tip says only that a post has been edited. The stream reads it again, as it does for any hint.
+// A retraction says only that one term has lost the post. So it is a hint too, if the query may have it under another.
 
-// noteVersion keeps what orders a given version among its post's others.
+// noteVersion keeps what orders a version among its post's others.
 func (w *watch) noteVersion(r *posting.Record) {
-	if r.IsEdit() {
+	if delete(w.leaving, r.ID); !r.IsOriginal() {
 		w.edits[r.ID] = &posting.Record{Kind: r.Kind, Revision: r.Revision, Sum: r.Sum}
 	}
 }
 
-// isLater reports whether a record follows the version of its post that was last given.
+// isLater reports whether a record follows the version of its post that the stream last told of.
 func (w *watch) isLater(r *posting.Record) bool {
 	last := w.edits[r.ID]
 	return !r.IsOriginal() && (last == nil || r.Supersedes(last))
 }
 
-// takeEdit notes a result whose ID has been given before.
-func (w *watch) takeEdit(edit *posting.Record) {
+// takeEdit notes a result that is no news.
+func (w *watch) takeEdit(edit *posting.Record, from finding) {
 	switch {
 	case !w.isLater(edit):
 	case w.left[edit.ID]:
 		delete(w.left, edit.ID)
-		delete(w.given, edit.ID) // so it is news again
+		w.give(edit, from)
+		w.events = append(w.events, api.Event{Kind: api.EventPost, Post: w.postOf(edit)})
 	case w.given[edit.ID]:
 		if w.noteVersion(edit); w.held[edit.ID] != nil {
 			w.held[edit.ID] = edit
@@ -35,11 +37,25 @@ func (w *watch) takeEdit(edit *posting.Record) {
 	}
 }
 
-// takeRevised takes a post back that an edit has made no match. A retraction stands for one that may match elsewhere.
-func (w *watch) takeRevised(later *posting.Record) {
-	if w.given[later.ID] && w.isLater(later) {
-		w.given[later.ID], w.left[later.ID] = false, true
-		delete(w.held, later.ID)
-		w.events = append(w.events, api.Event{Kind: api.EventDeleted, ID: later.ID.String(), Edited: true})
+// takeRevised takes a post back that an edit has made no result, or else looks for it again.
+func (w *watch) takeRevised(later *posting.Record, from finding) {
+	id, key := later.ID, hintKey{later.ID, true}
+	if !w.given[id] || !w.isLater(later) {
+		return
 	}
+	if _, ok := w.leaving[id]; !ok {
+		w.leaving[id] = w.now()
+	}
+	again := &hint{heard: w.leaving[id], next: w.now()}
+	// An edit reaches its shards one by one, so one part can miss it until it is due.
+	if !from.sure() || id.Compare(from.floor) < 0 || from.overlaps && w.readBegan.Before(again.due()) {
+		if w.hints[key] == nil {
+			w.hints[key] = again
+		}
+		return
+	}
+	w.given[id], w.left[id] = false, true
+	delete(w.held, id)
+	w.noteVersion(&posting.Record{Kind: posting.Tombstone, ID: id, Revision: later.Revision}) // which the edit itself follows
+	w.events = append(w.events, api.Event{Kind: api.EventDeleted, ID: id.String(), Edited: true})
 }

@@ -60,6 +60,7 @@ func (w *watch) hear(c changes) {
 	waiting := len(w.hints)
 	maps.DeleteFunc(w.hints, func(_ hintKey, h *hint) bool { return now.Sub(h.next).Abs() > longestRest })
 	c.gap = c.gap || len(w.hints) < waiting
+	maps.DeleteFunc(w.leaving, func(id posting.ID, _ time.Time) bool { return w.hints[hintKey{id, true}] == nil })
 	for _, key := range c.hints {
 		switch isFuture := key.id.Order() > posting.OrderAt(now.Add(settledAfter)); {
 		case isFuture || len(w.hints) >= maxHints:

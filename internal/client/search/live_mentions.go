@@ -14,7 +14,7 @@ func matchesFor(query *text.Query, me posting.Key, posts []*posting.Record) []*p
 	return without(posts, func(post *posting.Record) bool { return !matcher.Match(post) })
 }
 
-// formerMentions finds the deletes of the shown posts that matched only while to:me stood for other keys.
+// formerMentions finds the deletes and edits of the shown posts that matched only while to:me stood for other keys.
 func (r *Reader) formerMentions(
 	p *plan, query *text.Query, me posting.Key, before []posting.Key, shown []*posting.Record,
 ) (parts []finder) {
@@ -29,7 +29,7 @@ func (r *Reader) formerMentions(
 		}
 		if len(authors) > 0 {
 			p.mentioned = with(p.mentioned, former)
-			parts = append(parts, onlyDeletes(r.among(query.For(former), authors, nobody)))
+			parts = append(parts, onlyChanges(r.among(query.For(former), authors, nobody)))
 		}
 	}
 	return parts

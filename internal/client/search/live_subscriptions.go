@@ -289,10 +289,14 @@ func (v *subscriptions) note(ctx context.Context, got Changes) {
 		v.noteHint(hintKey{id: id})
 	}
 	for _, tombstone := range got.Tombstones {
-		if tombstone.IsRetraction() {
+		switch tombstone.Action() {
+		case posting.Retraction:
 			v.noteHint(hintKey{tombstone.ID, true})
-		} else if v.hasRoom() {
-			v.heard.deleted = append(v.heard.deleted, tombstone.ID)
+		case posting.Delete:
+			if v.hasRoom() {
+				v.heard.deleted = append(v.heard.deleted, tombstone.ID)
+			}
+		case posting.Original, posting.Edit, posting.Cutoff, posting.NoAction:
 		}
 	}
 	if v.heard.gap = v.heard.gap || !got.GapUpTo.IsZero(); got.tipless {

@@ -48,9 +48,11 @@ type watch struct {
 
 	// given has the IDs that were given, with false for those that were then deleted.
 	given map[posting.ID]bool
-	// left has those that an edit has made no match, and edits the last version that was given, unless it was the first.
+	// left has those that an edit has made no match, and edits the last version that it has told of, unless that was the first.
 	left  map[posting.ID]bool
 	edits map[posting.ID]*posting.Record
+	// leaving has the time since which a post has seemed to be no match, for as long as it has a hint.
+	leaving map[posting.ID]time.Time
 	// held has the newest of the posts that are shown, among them all from heldFrom upwards. A pass looks at those.
 	held     map[posting.ID]*posting.Record
 	heldFrom posting.ID
@@ -100,7 +102,7 @@ type watch struct {
 	// headReads is the number of shards that the last head took.
 	headReads int
 
-	// These are for the present turn, or the next.
+	// These are for the present turn, or the next. news has only posts that were never given, so it can go first.
 	news   []*posting.Record
 	events []api.Event
 	reads  atomic.Int64
@@ -124,6 +126,7 @@ func newWatch(now func() time.Time, postOf func(*posting.Record) api.Post, find 
 		now: now, find: find, postOf: postOf, began: posting.FirstAt(posting.OrderAt(now())), reach: catchUpPages,
 		given: map[posting.ID]bool{}, held: map[posting.ID]*posting.Record{}, left: map[posting.ID]bool{},
 		edits: map[posting.ID]*posting.Record{}, hints: map[hintKey]*hint{}, buried: map[posting.ID]time.Time{},
+		leaving: map[posting.ID]time.Time{},
 	}
 }
 
@@ -374,22 +377,28 @@ func (w *watch) shown() []*posting.Record { return slices.Collect(maps.Values(w.
 // take notes a finding's posts and deletes.
 func (w *watch) take(f finding, hinted ...posting.ID) {
 	for _, record := range f.results {
-		w.takeEdit(record)
 		_, isBuried := w.buried[record.ID]
 		isWanted := record.ID.Compare(w.unskipped) >= 0 || slices.Contains(hinted, record.ID)
 		if isWanted && !isBuried && w.isNews(record.ID) {
-			w.given[record.ID], w.held[record.ID], w.news = true, record, append(w.news, record)
-			w.noteVersion(record)
-			if !f.sure() { // it may be deleted, and the logs may have said so long ago
-				w.doubtedAt = w.now()
-			}
+			w.give(record, f)
+			w.news = append(w.news, record)
+		} else {
+			w.takeEdit(record, f)
 		}
 	}
 	for _, later := range f.revised {
-		w.takeRevised(later)
+		w.takeRevised(later, f)
 	}
 	for _, id := range f.deleted {
 		w.bury(id)
+	}
+}
+
+func (w *watch) give(post *posting.Record, from finding) {
+	w.given[post.ID], w.held[post.ID] = true, post
+	w.noteVersion(post)
+	if !from.sure() { // it may be deleted, and the logs may have said so long ago
+		w.doubtedAt = w.now()
 	}
 }
 

@@ -32,6 +32,8 @@ type plan struct {
 	unborne []string
 	// mentioned are the key that to:me stands for, and the former ones under which posts are still shown.
 	mentioned []posting.Key
+	// overlaps is as in a finding.
+	overlaps bool
 }
 
 func parseSearch(query string) (text.Search, error) {
@@ -53,7 +55,7 @@ func (r *Reader) plan(ctx context.Context, search text.Search, me Me) (plan, err
 
 func nobody(posting.Key) bool { return false }
 
-// replan does not. It also finds the deletes of the authors who are shown, and whom a name no longer lets in:
+// replan does not. It also finds the deletes and edits of the authors who are shown, and whom a name no longer lets in:
 // some that were named before, and any that it now excludes.
 func (r *Reader) replan(
 	ctx context.Context, search text.Search, me Me, last plan, shown []*posting.Record,
@@ -100,11 +102,12 @@ func (r *Reader) replan(
 				gone = without(last.named, func(key posting.Key) bool { return unshown(key) || slices.Contains(authors, key) })
 			}
 			if len(gone) > 0 {
-				parts = append(parts, onlyDeletes(r.among(a.Query, gone, nobody)))
+				parts = append(parts, onlyChanges(r.among(a.Query, gone, nobody)))
 			}
 		}
 	}
 	p.find = union(parts, whole)
+	p.overlaps = len(search) > 1 || len(p.mentioned) > 1 || len(search[0].Choices()) > 0
 	return p, nil
 }
 
@@ -123,12 +126,9 @@ func hasNames(a text.Alternative) bool {
 	return slices.ContainsFunc(a.Lists(), func(list text.Authors) bool { return list.Me || len(namesOf(list)) > 0 })
 }
 
-func onlyDeletes(find finder) finder {
-	return func(ctx context.Context, q quest) finding {
-		f := find(ctx, q)
-		f.results = nil
-		return f
-	}
+// onlyChanges finds what becomes of posts that were given, and are results no more.
+func onlyChanges(find finder) finder {
+	return func(ctx context.Context, q quest) finding { return find(ctx, q).hidden() }
 }
 
 // unasked stands for a query with no author to ask about: surely none fits it, or none could be found out.
@@ -146,6 +146,7 @@ func unasked(query *text.Query, sure bool) finder {
 func (p plan) run(ctx context.Context, q quest) finding {
 	f := p.find(ctx, q)
 	f.passLosses(q.want)
+	f.overlaps = p.overlaps
 	f.shards, f.doubtful = slices.Concat(f.shards, p.names), f.doubtful || !p.sure
 	for i := range f.shards {
 		// A shard that was covered in one part does not make up for what another lacks.
