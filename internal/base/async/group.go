@@ -48,6 +48,9 @@ func (g *Group) Enter() bool {
 // Leave undoes Enter.
 func (g *Group) Leave() { g.running.Done() }
 
+// Wait returns once none is running.
+func (g *Group) Wait() { g.running.Wait() }
+
 // Close ends the context, if there is one, and waits for the goroutines. It reports whether it was the first call.
 func (g *Group) Close() (first bool) {
 	if g.cancel != nil {
@@ -56,6 +59,6 @@ func (g *Group) Close() (first bool) {
 	g.mu.Lock()
 	first, g.closed = !g.closed, true
 	g.mu.Unlock()
-	g.running.Wait()
+	g.Wait()
 	return first
 }

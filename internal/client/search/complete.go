@@ -127,10 +127,11 @@ func (r *Reader) beginPrefetch(ctx context.Context, request api.Request, me Me) 
 	f.all = slices.DeleteFunc(f.all, func(p *prefetch) bool { return time.Since(p.began) > prefetchLasts })
 	isBegun := slices.ContainsFunc(f.all, func(p *prefetch) bool { return p.request == request })
 	out := quorum.Count(f.all, func(p *prefetch) bool { return !async.Ready(p.done) })
-	if !isBegun && out < prefetchesAtOnce && ctx.Err() == nil && !r.inTrouble() && !r.Closed() {
+	if !isBegun && out < prefetchesAtOnce && ctx.Err() == nil && !r.inTrouble() && r.workers.Enter() {
 		p := &prefetch{request: request, began: time.Now(), done: make(chan struct{})}
 		f.all = append(f.all[max(len(f.all)+1-maxPrefetches, 0):], p)
-		r.workers.Go(func() { // one that fails adds no words
+		go func() { // one that fails adds no words
+			defer r.workers.Leave()
 			defer close(p.done)
 			if request.Limit == 0 {
 				answer, _ := r.People(r.ctx, request, me)
@@ -139,7 +140,7 @@ func (r *Reader) beginPrefetch(ctx context.Context, request api.Request, me Me) 
 				answer, _ := r.Posts(r.ctx, request, me)
 				p.posts = answer.Results
 			}
-		})
+		}()
 	}
 	return slices.Clone(f.all)
 }

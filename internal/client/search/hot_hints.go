@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -108,7 +109,7 @@ func (r *Reader) lookUp(ctx context.Context, work *sync.WaitGroup, h *hints, ter
 		defer close(passed)
 		pass := func(route overlay.Route) {
 			h.note(home, route, asked)
-			passed <- route
+			async.Send(ctx, passed, route)
 		}
 		for route := range found {
 			if route.Local && asksAround {

@@ -59,11 +59,12 @@ func (r *Reader) acquaint(level familiarity, keys ...posting.Key) <-chan struct{
 		return nil
 	}
 	done := make(chan struct{})
-	if r.Store.View(compare) != nil || len(raised) == 0 || r.ctx.Err() != nil {
+	if r.Store.View(compare) != nil || len(raised) == 0 || !r.workers.Enter() {
 		close(done)
 		return done
 	}
-	r.workers.Go(func() {
+	go func() {
+		defer r.workers.Leave()
 		defer close(done)
 		_ = r.Store.Update(func(w store.Writer) error {
 			err := compare(w)
@@ -76,7 +77,7 @@ func (r *Reader) acquaint(level familiarity, keys ...posting.Key) <-chan struct{
 			r.newlyMet.Store(0)
 			r.forgetOldest()
 		}
-	})
+	}()
 	return done
 }
 
@@ -111,10 +112,10 @@ func (r *Reader) acquaintances(match func(*posting.Record) bool) (all map[postin
 
 // forgetOldest keeps half of maxMet of each familiarity that has more than that. It works in the background, one run at a time.
 func (r *Reader) forgetOldest() {
-	if r.ctx.Err() != nil || r.forgetting.Swap(true) {
+	if r.forgetting.Swap(true) {
 		return
 	}
-	r.workers.Go(func() {
+	r.workers.TryGo(func() {
 		defer r.forgetting.Store(false)
 		levels := map[familiarity][]acquaintance{}
 		_ = r.Store.View(func(tx store.Reader) error { // the next search tries again

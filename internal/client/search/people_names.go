@@ -62,8 +62,8 @@ func (r *Reader) choose(keys []posting.Key) {
 	_ = r.Store.View(func(tx store.Reader) error { // a failure costs only a place in a list
 		for _, key := range keys {
 			isNew := acquaintanceOf(key, tx.Get(store.Meta, familiarKey(key))).level < chosen
-			if (isNew || tx.Get(store.Profiles, key[:]) == nil) && r.ctx.Err() == nil && r.unnamed.add(key) {
-				r.workers.Go(r.fetchNames)
+			if (isNew || tx.Get(store.Profiles, key[:]) == nil) && r.unnamed.add(key) {
+				r.workers.TryGo(r.fetchNames)
 			}
 		}
 		return nil

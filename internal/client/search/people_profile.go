@@ -46,10 +46,10 @@ func (r *Reader) FindProfile(ctx context.Context, key posting.Key) (current *pos
 // LearnProfile reads a key's profile in the background, at the link's pace, so that it has been seen afterwards.
 // It does nothing while another such read is under way.
 func (r *Reader) LearnProfile(key posting.Key) {
-	if r.ctx.Err() != nil || r.learning.Swap(true) {
+	if r.learning.Swap(true) {
 		return
 	}
-	r.workers.Go(func() {
+	r.workers.TryGo(func() {
 		defer r.learning.Store(false)
 		if found, sure := r.Find(r.ctx, shard.Author(key, shard.People), posting.ID(key)); found != nil && sure {
 			_, _ = r.See([]*posting.Record{found}) // or else the next request tries again

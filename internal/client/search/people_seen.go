@@ -102,11 +102,11 @@ func (r *Reader) show(start time.Time, profiles []*posting.Record) (shown []*pos
 		}
 		all = all && posting.Merge(seen, p) == seen
 	}
-	if all || r.ctx.Err() != nil {
+	if all {
 		return shown, all
 	}
 	synced := make(chan []*posting.Record, 1)
-	r.workers.Go(func() {
+	r.workers.TryGo(func() { // or else the wait below has ended
 		if newest, err := r.See(profiles); err == nil {
 			synced <- newest
 		}

@@ -15,6 +15,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/client/heavy"
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -70,8 +71,7 @@ type Reader struct {
 	prefetches prefetches
 
 	ctx     context.Context
-	cancel  context.CancelFunc
-	workers sync.WaitGroup
+	workers async.Group
 }
 
 // New returns a reader.
@@ -87,15 +87,12 @@ func New(cfg Config) *Reader {
 	r.streamPace = sync.OnceValue(func() *streamPace { return newStreamPace(r.Endpoint.Budget()) })
 	r.trends.latest = make(chan survey, 1)
 	r.trends.latest <- survey{}
-	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.ctx = r.workers.Open()
 	return r
 }
 
 // Close ends the live searches, and waits for the writes that searches began.
-func (r *Reader) Close() {
-	r.cancel()
-	r.workers.Wait()
-}
+func (r *Reader) Close() { r.workers.Close() }
 
 // Closed reports whether Close has been called.
 func (r *Reader) Closed() bool { return r.ctx.Err() != nil }

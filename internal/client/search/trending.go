@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/client/trend"
@@ -145,16 +146,12 @@ func (r *Reader) tallies(ctx context.Context, members []peerid.Peer) (lists [][]
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, talliesWait)
 	defer cancel()
-	replies := make(chan *wire.Trends, len(members))
-	for _, member := range members {
-		calls.Go(func() {
-			if reply, err := wire.TrendsMethod.Call(ctx, r.Endpoint, member, struct{}{}); err == nil {
-				replies <- &reply
-			} else {
-				replies <- nil
-			}
-		})
-	}
+	replies := async.FanOut(async.In(&calls), members, func(member peerid.Peer) *wire.Trends {
+		if reply, err := wire.TrendsMethod.Call(ctx, r.Endpoint, member, struct{}{}); err == nil {
+			return &reply
+		}
+		return nil
+	})
 	for i := 0; i < len(members) && 3*len(lists) < 2*len(members); i++ {
 		if reply := <-replies; reply != nil {
 			lists = append(lists, reply.Tags)

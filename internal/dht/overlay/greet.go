@@ -41,18 +41,7 @@ func (o *Overlay) deputyAddresses() (addrs []netip.AddrPort) {
 }
 
 func (o *Overlay) greetAny(ctx context.Context, seeds []netip.AddrPort) bool {
-	greeted := make(chan bool, len(seeds))
-	for _, addr := range seeds {
-		if !o.tasks.TryGo(func() { greeted <- o.greetSeed(ctx, addr) }) {
-			return false
-		}
-	}
-	for range seeds {
-		if <-greeted {
-			return true
-		}
-	}
-	return false
+	return async.Any(o.tasks.TryGo, seeds, func(addr netip.AddrPort) bool { return o.greetSeed(ctx, addr) })
 }
 
 // greetSeed goes on to a member's own address if the seed was dialed in another realm than the members'.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/network"
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
@@ -80,7 +81,7 @@ func (k *knocker) haveKnock(helpers []peerid.Peer, req DialBack, rep *ReachReply
 		result KnockResult
 		err    error
 	}
-	outcomes, running := make(chan outcome, len(helpers)), 0
+	outcomes, running := async.NewInbox[outcome](), 0
 	askNext := func() {
 		if len(helpers) == 0 || ctx.Err() != nil {
 			return
@@ -89,14 +90,14 @@ func (k *knocker) haveKnock(helpers []peerid.Peer, req DialBack, rep *ReachReply
 		helpers = helpers[1:]
 		running += btoi(k.tasks.TryGo(func() {
 			result, err := DialBackMethod.Call(ctx, k.ep, p, req)
-			outcomes <- outcome{p, result, err}
+			outcomes.Put(outcome{p, result, err})
 		}))
 	}
 	for range knockers {
 		askNext()
 	}
 	for ; running > 0; running-- {
-		switch got := <-outcomes; {
+		switch got := outcomes.Next(); {
 		case got.err != nil:
 			askNext()
 		case got.result == KnockProved:

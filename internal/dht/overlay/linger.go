@@ -82,12 +82,12 @@ func (o *Overlay) beginFarewell(since int64, duties standing.Duties, least stand
 func (o *Overlay) takeFarewell(ctx context.Context, f *standing.Farewell) standing.Verdict {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replies, awaited := make(chan reply, f.Size()), 0
+	replies, awaited := async.NewInbox[reply](), 0
 	collect := func(ctx context.Context) {
 		for ; awaited > 0 && !f.Decided(); awaited-- {
 			select {
-			case r := <-replies:
-				if r.err == nil {
+			case <-replies.Ready():
+				if r := replies.Take(); r.err == nil {
 					f.Hear(r.from, r.Vote)
 				}
 			case <-ctx.Done():
@@ -99,7 +99,7 @@ func (o *Overlay) takeFarewell(ctx context.Context, f *standing.Farewell) standi
 		for _, p := range wave {
 			awaited += btoi(o.tasks.TryGo(func() {
 				rep, err := ask(ctx, o.router, DigestMethod, p, Digest{Ballot: &Ballot{Farewell: true}}, o.patience())
-				replies <- reply{p, rep, err}
+				replies.Put(reply{p, rep, err})
 			}))
 		}
 		pass, end := context.WithTimeout(ctx, o.grace())

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/peerid"
 )
 
@@ -104,16 +105,12 @@ func (o *Overlay) forgotten() {
 
 // mergeWave merges with some partners, and waits until it has heard from enough of them.
 func (o *Overlay) mergeWave(ctx context.Context, partners []peerid.Peer, m *merged) {
-	results := make(chan *outcome, len(partners))
-	for _, p := range partners {
-		o.tasks.TryGo(func() {
-			if out, err := o.syncNear(o.ctx, p); err == nil {
-				results <- &out
-			} else {
-				results <- nil
-			}
-		})
-	}
+	results := async.FanOut(o.tasks.TryGo, partners, func(p peerid.Peer) *outcome {
+		if out, err := o.syncNear(o.ctx, p); err == nil {
+			return &out
+		}
+		return nil
+	})
 	m.asked += len(partners)
 	self, _ := o.Self()
 	timer := time.NewTimer(o.patience())

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/dht/standing"
 	"github.com/murmur-search/murmur/internal/net/opcode"
@@ -110,23 +111,19 @@ func (o *Overlay) firstRoster(
 ) (Account, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replies, awaited := make(chan *Account, len(of)), 0
-	for _, p := range of {
-		awaited += btoi(o.tasks.TryGo(func() {
-			roster, err := ask(ctx, o.router, RosterMethod, p, request, limit)
-			if errors.Is(err, context.DeadlineExceeded) {
-				o.mu.Lock()
-				o.noteTrouble(p, Status{})
-				o.mu.Unlock()
-			}
-			if err != nil || !roster.Status.Member || request.Absent && !roster.Status.Stuck() {
-				replies <- nil
-			} else {
-				replies <- &Account{p, roster}
-			}
-		}))
-	}
-	for range awaited {
+	replies := async.FanOut(o.tasks.TryGo, of, func(p peerid.Peer) *Account {
+		roster, err := ask(ctx, o.router, RosterMethod, p, request, limit)
+		if errors.Is(err, context.DeadlineExceeded) {
+			o.mu.Lock()
+			o.noteTrouble(p, Status{})
+			o.mu.Unlock()
+		}
+		if err != nil || !roster.Status.Member || request.Absent && !roster.Status.Stuck() {
+			return nil
+		}
+		return &Account{p, roster}
+	})
+	for range of {
 		if roster := <-replies; roster != nil {
 			return *roster, nil
 		}

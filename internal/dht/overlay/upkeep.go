@@ -208,19 +208,8 @@ func (rt *router) fill(ctx context.Context, pos ring.Position) (gained, looked b
 func (rt *router) anyAnswers(ctx context.Context, peers []peerid.Peer) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan bool, len(peers))
-	for _, p := range peers {
-		if !rt.tasks.TryGo(func() {
-			_, err := rt.ping(ctx, p, rt.patience())
-			results <- answered(err)
-		}) {
-			return false
-		}
-	}
-	for range peers {
-		if <-results {
-			return true
-		}
-	}
-	return false
+	return async.Any(rt.tasks.TryGo, peers, func(p peerid.Peer) bool {
+		_, err := rt.ping(ctx, p, rt.patience())
+		return answered(err)
+	})
 }

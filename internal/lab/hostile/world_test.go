@@ -181,6 +181,8 @@ func sharedVerifier() func(key, message, signature []byte) bool {
 }
 
 func (w *world) stop(cancel context.CancelFunc) {
+	// The other peers would keep virtual time going for ever.
+	defer time.AfterFunc(time.Minute, func() { panic("a peer does not stop") }).Stop()
 	cancel()
 	w.misbehaving.Wait()
 	for _, d := range w.all {

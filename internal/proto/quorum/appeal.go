@@ -153,7 +153,7 @@ func appeal[Rep any](ctx context.Context, c *Client, code uint8, to peerid.Peer,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var calls sync.WaitGroup
-	replies := make(chan wire.Reply[Rep], maxBailiffs)
+	replies := async.NewInbox[wire.Reply[Rep]]()
 	for i, bailiff := range c.bailiffs(ctx, to) {
 		calls.Go(func() {
 			if !async.Sleep(ctx, time.Duration(i)*max(appealAfter, 3*c.Endpoint.TypicalRTT())) {
@@ -161,15 +161,15 @@ func appeal[Rep any](ctx context.Context, c *Client, code uint8, to peerid.Peer,
 			}
 			reply, err := summon[Rep](ctx, c, bailiff, summons)
 			if c.grievances.heardFrom(bailiff.ID, err); err == nil {
-				replies <- reply
+				replies.Put(reply)
 				cancel()
 			}
 		})
 	}
-	calls.Wait()
-	close(replies)
-	reply, ok := <-replies
-	return reply, ok
+	if calls.Wait(); !async.Ready(replies.Ready()) {
+		return wire.Reply[Rep]{}, false
+	}
+	return replies.Take(), true
 }
 
 func summonsFor(replica peerid.Peer, code uint8, request any) (wire.Summons, error) {

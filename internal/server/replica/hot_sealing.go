@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/network"
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
@@ -54,16 +55,14 @@ func (k *handoverKeeper) gather(peers []peerid.Peer, request wire.Endorse, patie
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(k.r.ctx, patience)
 	defer cancel()
-	replies, present := make(chan endorsed, len(peers)), k.presentHolders(request.Shard.Position())
-	for _, p := range peers {
-		calls.Go(func() {
-			reply, err := wire.EndorseMethod.Call(ctx, k.r.Endpoint, p, request)
-			if err != nil { // it may be a witness that is busy, so nothing is believed until it answers or is evicted
-				reply.Witness = present.Has(p.ID)
-			}
-			replies <- endorsed{reply, p.ID}
-		})
-	}
+	present := k.presentHolders(request.Shard.Position())
+	replies := async.FanOut(async.In(&calls), peers, func(p peerid.Peer) endorsed {
+		reply, err := wire.EndorseMethod.Call(ctx, k.r.Endpoint, p, request)
+		if err != nil { // it may be a witness that is busy, so nothing is believed until it answers or is evicted
+			reply.Witness = present.Has(p.ID)
+		}
+		return endorsed{reply, p.ID}
+	})
 	answers := make([]handover.Answer, len(request.Handovers))
 	unsealed := func(a handover.Answer) bool { return len(a.Seal) < ring.Quorum }
 	for left := len(peers); left > 0 && slices.ContainsFunc(answers, unsealed); left-- {

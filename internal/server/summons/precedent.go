@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/dht/jury"
@@ -79,14 +80,12 @@ func (c *Court) findPrecedent(ctx context.Context, s wire.Summons, m Matter) *wi
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	fellows := slices.DeleteFunc(slices.Clone(set), func(p peerid.Peer) bool { return p.ID == s.Replica.ID })
-	heard := make(chan wire.Testimony, len(fellows))
-	for _, s.Replica = range fellows {
+	heard := async.FanOut(c.work.TryGo, fellows, func(fellow peerid.Peer) wire.Testimony {
 		toFellow := s
-		c.work.Go(func() {
-			answer, _ := c.deliver(ctx, &toFellow)
-			heard <- wire.Testimony{From: toFellow.Replica.ID, Reply: answer.Reply, Signature: answer.Signature}
-		})
-	}
+		toFellow.Replica = fellow
+		answer, _ := c.deliver(ctx, &toFellow)
+		return wire.Testimony{From: fellow.ID, Reply: answer.Reply, Signature: answer.Signature}
+	})
 	precedent, found := &wire.Precedent{Set: set}, 0
 	for range fellows {
 		if t := <-heard; m.Weigh(t.Reply, t.From) >= m.Compelling {

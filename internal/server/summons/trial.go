@@ -22,16 +22,13 @@ func (c *Court) prosecute(s wire.Summons) {
 	ctx, cancel := context.WithTimeout(c.ctx, jury.TrialTime)
 	defer cancel()
 	jurors := c.Overlay.Jury(s.Replica)
-	votes := make(chan *jury.Vote, len(jurors))
-	for _, juror := range jurors {
-		c.work.Go(func() {
-			finding, _ := wire.TryMethod.Call(ctx, c.Endpoint, juror, s) // a failure leaves no vote
-			if finding.Vote != nil && finding.Vote.Juror != juror.ID {
-				finding.Vote = nil
-			}
-			votes <- finding.Vote
-		})
-	}
+	votes := async.FanOut(c.work.TryGo, jurors, func(juror peerid.Peer) *jury.Vote {
+		finding, _ := wire.TryMethod.Call(ctx, c.Endpoint, juror, s) // a failure leaves no vote
+		if finding.Vote != nil && finding.Vote.Juror != juror.ID {
+			return nil
+		}
+		return finding.Vote
+	})
 	ban := jury.Ban{Place: c.Overlay.Place(s.Replica)}
 	for range jurors {
 		if v := <-votes; v != nil && c.Overlay.Signed(*v, ban.Place) {
