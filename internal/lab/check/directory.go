@@ -34,13 +34,17 @@ func (v *version) String() string {
 type directory struct {
 	versions map[string][]*version // by key
 	names    []naming              // sorted
+	// machineOf has the machine that makes all the changes of each profile of the past, and lost the machines whose
+	// records are not whole.
+	machineOf map[string]int
+	lost      []int
 }
 
 // naming says that a key has had a name that ends so, from one of its words on.
 type naming struct{ tail, key string }
 
 func newDirectory(past *workload.Past, r *history.Record) *directory {
-	d := &directory{versions: make(map[string][]*version, past.Profiles)}
+	d := &directory{versions: make(map[string][]*version, past.Profiles), machineOf: map[string]int{}, lost: r.Lost}
 	add := func(key string, v *version) {
 		v.folded = match.Username(v.username)
 		d.versions[key] = append(d.versions[key], v)
@@ -55,7 +59,9 @@ func newDirectory(past *workload.Past, r *history.Record) *directory {
 		firsts[author] = version{number: past.Version, username: p.Username, displayName: p.DisplayName, bio: p.Bio, sent: beforeRun, saved: beforeRun}
 	})
 	for author, key := range keys {
-		add(key, &firsts[author])
+		if add(key, &firsts[author]); len(r.Lost) > 0 {
+			d.machineOf[key] = author % max(r.Run.Machines, 1)
+		}
 	}
 	for _, u := range r.Updates {
 		v := &version{number: u.Version, username: u.Username, displayName: u.DisplayName, bio: u.Bio, sent: u.Start, saved: Never}
@@ -72,6 +78,12 @@ func newDirectory(past *workload.Past, r *history.Record) *directory {
 	return d
 }
 
+// mayBeUnheard reports whether a key may have written something that no record has.
+func (d *directory) mayBeUnheard(key string) bool {
+	machine, known := d.machineOf[key]
+	return slices.Contains(d.lost, machine) || !known && len(d.lost) > 0
+}
+
 // due gives the newest version that a request starting then must reflect, or nil.
 func (d *directory) due(key string, start time.Duration) *version {
 	var newest *version
@@ -86,7 +98,7 @@ func (d *directory) due(key string, start time.Duration) *version {
 // mayReplace reports whether, by the time end, due could have given way to a
 // version for which other holds.
 func (d *directory) mayReplace(key string, due *version, end time.Duration, other func(*version) bool) bool {
-	return slices.ContainsFunc(d.versions[key], func(v *version) bool {
+	return d.mayBeUnheard(key) || slices.ContainsFunc(d.versions[key], func(v *version) bool {
 		return !v.refused && v.sent <= end && (v.open() || v.number >= due.number) && other(v)
 	})
 }
@@ -117,7 +129,7 @@ func (c *checker) judgeProfile(result *history.Profile) flaw {
 		return flaw{}
 	case haveFields(versions, result):
 		return flaw{RefusedAppears, "its author was told that it was over the rate"}
-	case len(c.writes.Lost) > 0:
+	case c.profiles.mayBeUnheard(result.Key):
 		return flaw{}
 	}
 	return flaw{NeverPublished, "no client sent it"}

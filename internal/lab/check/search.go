@@ -67,7 +67,7 @@ func (c *checker) judgePost(result *history.Post) judgedPost {
 		switch refused, sent := c.posts.nameless[authoredText{result.Author, result.Text}]; {
 		case refused:
 			return judgedPost{flaw{RefusedAppears, "its author was told that it was over the rate"}, -1}
-		case !sent && len(c.writes.Lost) == 0:
+		case !sent && !c.profiles.mayBeUnheard(result.Author):
 			return judgedPost{flaw{NeverPublished, "no client sent it"}, -1}
 		}
 		return judgedPost{place: -1}

@@ -129,6 +129,7 @@ type Record struct {
 	Handovers []Handover
 	Ring      Ring
 	Duties    []Duty
+	Excuses   []Excuse
 	Levels    []Level
 }
 

@@ -32,7 +32,7 @@ func everything() []Entry {
 		search("q"), search("altered"), search("q"),
 		Lookup{Key: "key", Answer: Answer[Profile]{Results: []*Profile{{Key: "key", Version: 2}}}},
 		Uploads{Peers: []Upload{{Peer: 1, Repair: 9}}}, Stores{Peers: []Store{{Bytes: 1}}}, Copies{Ranges: [6]int{5: 1}},
-		Strain{Stage: Audit, Packets: 1}, Ring{7}, Duty{Writes: 3}, Level{Calls: []Calls{{Made: 1}}},
+		Strain{Stage: Audit, Packets: 1}, Ring{7}, Duty{Writes: 3}, Excuse{Text: "why"}, Level{Calls: []Calls{{Made: 1}}},
 		Tables{Members: []Table{{Listed: 1}}}, Costs{Lines: []CostLine{{Method: "read"}}}, Loss{Bytes: 1}, Process{CPU: 1}, Gauge{Name: Lateness, Value: 0.5}, Handover{Term: "#tram", Lanes: 4},
 	}
 }

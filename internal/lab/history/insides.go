@@ -19,6 +19,13 @@ type Duty struct {
 	State string
 }
 
+// Excuse is a replica's own account of why its acknowledgements have not counted for a range for some time.
+type Excuse struct {
+	At          time.Duration
+	Peer, Range int
+	Text        string
+}
+
 // Level is how some members around a hot tag's home fared in the second up to At, as one machine saw it.
 type Level struct {
 	At    time.Duration
@@ -43,6 +50,7 @@ const Holders = 10
 // LevelEnds says how many members before the home each level reaches. Relays read from the levels before their own.
 var LevelEnds = [...]int{0, 6, 15, 40, 100, 250, 600, 1500, 4000, 10_000, 25_000}
 
-func (e Ring) addTo(r *Record)  { r.Ring = e }
-func (e Duty) addTo(r *Record)  { r.Duties = append(r.Duties, e) }
-func (e Level) addTo(r *Record) { r.Levels = append(r.Levels, e) }
+func (e Ring) addTo(r *Record)   { r.Ring = e }
+func (e Duty) addTo(r *Record)   { r.Duties = append(r.Duties, e) }
+func (e Excuse) addTo(r *Record) { r.Excuses = append(r.Excuses, e) }
+func (e Level) addTo(r *Record)  { r.Levels = append(r.Levels, e) }

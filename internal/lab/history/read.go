@@ -142,6 +142,7 @@ func (r *Record) Merge(o *Record) {
 		r.Ring = o.Ring
 	}
 	r.Duties = append(r.Duties, o.Duties...)
+	r.Excuses = append(r.Excuses, o.Excuses...)
 	r.Levels = append(r.Levels, o.Levels...)
 	r.Costs = append(r.Costs, o.Costs...)
 	r.Gauges = append(r.Gauges, o.Gauges...)

@@ -71,6 +71,10 @@ func TestAStuckSetIsListedWithItsMembers(t *testing.T) {
 	duty(30, 2, 0b11111, 0b11111, "storing")
 	mustExplain(t, record, "Stuck sets: 1 times", "range 6, from 5s to 30s 6: 3 asleep 7: ",
 		"2: 0 storing rw, 5 catching-up r, 30 storing rw")
+	for second, text := range map[int]string{10: "copying", 20: "no votes", 40: "of another outage"} {
+		record.Add(history.Excuse{At: time.Duration(second) * time.Second, Peer: 2, Range: 6, Text: text})
+	}
+	mustExplain(t, record, "30 storing rw at 20, no votes")
 	duty(95, 2, 0, 0, "stalled") // too late to have lasted
 	mustExplain(t, record, "Stuck sets: 1 times")
 	record.Add(history.Gauge{At: 2 * time.Minute})

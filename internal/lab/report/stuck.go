@@ -71,6 +71,7 @@ type setLister struct {
 	table
 	ranges  int
 	byRange map[int][]history.Duty
+	excuses map[int][]history.Excuse // by peer
 	hostile map[int]string
 }
 
@@ -81,6 +82,7 @@ func (r *Report) newSetLister() (setLister, []history.Duty) {
 	})
 	l := setLister{ranges: len(r.record.Ring), hostile: map[int]string{}}
 	l.byRange = groupBy(duties, func(d history.Duty) int { return d.Range })
+	l.excuses = groupBy(r.record.Excuses, func(e history.Excuse) int { return e.Peer })
 	for _, m := range r.record.Members {
 		l.hostile[m.Peer] = m.Hostile
 	}
@@ -131,8 +133,21 @@ func (l *setLister) list(o outage, title string) {
 			if story := tell(peers[peer], back, o); story != "" {
 				l.add(false, fmt.Sprintf("  %s: %s", l.name(peer), story))
 			}
+			if e := lastExcuse(l.excuses[peer], o); e.Text != "" {
+				l.add(false, fmt.Sprintf("    at %.0f, %s", e.At.Seconds(), e.Text))
+			}
 		}
 	}
+}
+
+// lastExcuse is the zero value if a peer gave none during an outage.
+func lastExcuse(excuses []history.Excuse, o outage) (last history.Excuse) {
+	for _, e := range excuses {
+		if e.Range == o.of && e.At >= max(o.from, last.At) && e.At <= o.to {
+			last = e
+		}
+	}
+	return last
 }
 
 // tell gives what one peer did for a range during an outage.

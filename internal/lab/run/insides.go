@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/preload"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
+	"github.com/murmur-search/murmur/internal/node"
 )
 
 // watchInsides prepares the samples that explain a run. Each machine looks only into its own peers.
@@ -73,6 +74,22 @@ func (s *sampler) recordDuties(at time.Duration) {
 			duty.At = at
 			*last = duty
 			s.rec.Add(duty)
+		}
+		if at%excusesEvery == 0 && absence(p, nodeOf(s.readings[i].session) != nil) == "" {
+			s.recordExcuses(at, *last, nodeOf(s.readings[i].session))
+		}
+	}
+}
+
+// excusesEvery is less than the shortest outage that a report lists.
+const excusesEvery = 10 * time.Second
+
+func (s *sampler) recordExcuses(at time.Duration, duty history.Duty, n *node.Node) {
+	for back := range min(history.DutyRanges, len(s.ring)) {
+		if of := (duty.Range + len(s.ring) - back) % len(s.ring); duty.Writes>>back&1 == 0 {
+			if text := n.Excuse(ring.Position(s.ring[of])); text != "" {
+				s.rec.Add(history.Excuse{At: at, Peer: duty.Peer, Range: of, Text: text})
+			}
 		}
 	}
 }
