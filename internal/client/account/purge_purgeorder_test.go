@@ -107,7 +107,8 @@ func TestPurgeTranscripts(t *testing.T) {
 		"one that had reached it later": {{stored(fifth(running, 40)), "offline, a repeat polls"}},
 		"one that had a question":       {{stored(fifth(offline, 40)), "offline, a repeat polls"}},
 		"an old order with a date": {
-			{stored(purgeOrder{Stage: running, Until: minute(20), Own: minute(30)}), "own xxx.. others xx..."},
+			{stored(purgeOrder{Stage: running, Until: minute(20), Own: minute(30)}), "offline, a repeat polls"},
+			{givenAnew(50), "own xxx.. others xxx.."},
 		},
 		"an old order without one": {
 			{
