@@ -79,7 +79,12 @@ func (o purgeOrder) upgraded(own uint64) purgeOrder {
 	// Spares was lowered to the time at which the order reached the network.
 	sure := o.Cutoff.IsCutoff() && (o.Spares == o.Until || o.Answered) && o.Stage != offline
 	if o.Spares == 0 {
-		sure, o = o.Doubt == nil, o.upgradedFromThird()
+		// Those stores do not say whether it reached anybody. One that may have ended is held already.
+		dated := o.Doubt == nil
+		o = o.upgradedFromThird()
+		if sure = dated && o.Stage != running; dated && !sure {
+			o.Spares = o.Own // which is the later if the clock had gone back
+		}
 	}
 	if o.Own == endless {
 		o.Own = max(o.Until, own, uint64(o.Accepted))

@@ -31,3 +31,16 @@ func TestAnOldOrderWithoutADateSparesThePostsMadeAfterTheUpgrade(t *testing.T) {
 		}
 	}
 }
+
+// A store of version 2 or 3 does not say whether an order has reached anybody.
+func TestAnOrderOfTheSecondOrThirdReleaseIsHeld(t *testing.T) {
+	second := purgeOrder{Until: minute(10), Accepted: int64(minute(10))}
+	third := second
+	third.Stage, third.Stamped = running, true
+	for _, old := range []purgeOrder{second, third} {
+		order := old.upgraded(0).resumed()
+		if order.Stage != offline || order.Limit != old.Until {
+			t.Errorf("%+v becomes %+v", old, order)
+		}
+	}
+}
