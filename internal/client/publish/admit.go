@@ -234,12 +234,12 @@ func (j *job) ask(record *posting.Record, period uint64, claim *posting.Record) 
 	if all := round.Answers(); !decided && len(all) >= ring.Quorum && slices.ContainsFunc(all, says(wire.SignedFree)) {
 		j.Admission = nil // too few still know its signers, and free signatures do not add up with others
 	}
-	if reachedNetwork(round) {
-		j.inTouch = j.inTouch.called(j.Clock.Elapsed(), false)
+	if j.queue.noteRound(j.Clock.Elapsed(), reachedNetwork(round), j.setback); reachedNetwork(round) {
+		j.inTouch = j.inTouchNow().called(j.Clock.Elapsed(), false)
 	}
 	heeds := p.request.Unheard != 0
 	if heeds && reachedNetwork(round) {
-		j.vigil = j.vigil.called(j.Clock.Elapsed(), errors.Is(r.err, errNoSuchPost))
+		j.vigil = j.vigilNow().called(j.Clock.Elapsed(), errors.Is(r.err, errNoSuchPost))
 	}
 	flagged := heeds && errors.Is(r.err, errInDoubt) && j.isWary()
 	if flagged {

@@ -1,8 +1,6 @@
 package publish
 
 import (
-	"time"
-
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/client/profile"
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -75,18 +73,4 @@ func (c caution) overtakenBy(version uint64) caution {
 func (c caution) madeElsewhere() caution {
 	c.Copied, c.Lost = false, false
 	return c
-}
-
-// vigil says whether a whole purge can have passed a waiting post by. That takes a gap between two of the post's
-// calls at its author's shard, as when its device is offline. Its times are by the lease clock.
-type vigil struct {
-	last   time.Duration
-	broken bool
-}
-
-func (v vigil) brokenAt(now time.Duration) bool { return v.broken || now-v.last > api.PurgeSettles }
-
-// called takes in a round that has reached the network. whole says that a quorum was sure of there being no cutoff.
-func (v vigil) called(now time.Duration, whole bool) vigil {
-	return vigil{last: now, broken: !whole && v.brokenAt(now)}
 }

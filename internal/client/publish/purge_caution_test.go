@@ -49,3 +49,31 @@ func TestOnlyAGapThatAPurgeFitsInBreaksAVigil(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitForItsTurnBreaksAVigilOnlyIfTheDeviceWasAway(t *testing.T) {
+	online := func(seconds ...time.Duration) (s spell) {
+		for _, second := range seconds {
+			s = s.called(second*time.Second, 0)
+		}
+		return s
+	}
+	paused := online(5).called(6*time.Second, longestPause)
+	for name, c := range map[string]struct {
+		vigil
+		spell
+		broken bool
+	}{
+		"others have their turns": {vigil{}, online(8, 16, 24), false},
+		"a gap among those":       {vigil{}, online(8, 20, 24), true},
+		"a gap after those":       {vigil{}, online(8, 16), true},
+		"the schedule's pause":    {vigil{}, paused, false},
+		"offline in that pause":   {vigil{}, paused.failed(12 * time.Second), true},
+		"a wait for the rate":     {vigil{}.resting(time.Second, true), online(8, 16, 24), true},
+		"a short one":             {vigil{}.resting(time.Second, true).resting(5*time.Second, false), online(8, 16, 24), false},
+	} {
+		const now = 30 * time.Second
+		if broken := c.through(c.spell, now).brokenAt(now); broken != c.broken {
+			t.Errorf("%s: broken is %t", name, broken)
+		}
+	}
+}

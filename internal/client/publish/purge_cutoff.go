@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
@@ -67,8 +68,27 @@ func (j *job) age() time.Duration { return j.Clock.Elapsed() - j.submitted }
 
 // isWary reports whether a post must wait while its author's shard may lack another device's cutoff.
 func (j *job) isWary() bool {
-	missed := j.vigil.brokenAt(j.Clock.Elapsed())
+	missed := j.vigilNow().brokenAt(j.Clock.Elapsed())
 	return missed && !j.anchored && !j.caution.Load().Insists
+}
+
+// vigilNow leaves out the post's waits for its turn, unless the device has heard of a purge during those.
+func (j *job) vigilNow() vigil {
+	now, post := j.Clock.Elapsed(), j.record
+	if !j.vigil.brokenAt(now) || j.heard(post.Author) > j.caution.Load().Heard || j.IsPurged(post.Author, post.ID) {
+		return j.vigil
+	}
+	return j.vigil.through(j.queue.spell(), now)
+}
+
+func (j *job) inTouchNow() vigil { return j.inTouch.through(j.queue.spell(), j.Clock.Elapsed()) }
+
+// noteRest is told of the beginning and the end of a pause between two attempts.
+func (j *job) noteRest() {
+	if j.subject.IsOriginal() && j.retrying {
+		now, idle := j.Clock.Elapsed(), j.waitsFor() != api.ForNetwork || j.mustWait(j.subject)
+		j.vigil, j.inTouch = j.vigilNow().resting(now, idle), j.inTouchNow().resting(now, idle)
+	}
 }
 
 // heedsBegunPurges is true for a backdated post that has never left. A set's record goes with its pack.
@@ -137,7 +157,7 @@ func (j *job) endIfUntold() error {
 // that lags, and this peer has seen any step that the network's time has made.
 func (j *job) wasOnlineAfter(cutoff posting.ID) bool {
 	taken := min(j.Accepted, j.Verifier.Now().Add(-j.age()).UnixMicro())
-	online := !j.Offline && !j.inTouch.brokenAt(j.Clock.Elapsed())
+	online := !j.Offline && !j.inTouchNow().brokenAt(j.Clock.Elapsed())
 	return online && int64(cutoff.Number()) < taken-(wire.MaxLag+posting.ClockSlack).Microseconds()
 }
 

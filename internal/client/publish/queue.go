@@ -15,6 +15,27 @@ type queue struct {
 	mu       sync.Mutex
 	schedule schedule
 	alarm    *time.Timer
+	online   spell
+}
+
+// noteRound takes in the end of one. now is by the lease clock.
+func (q *queue) noteRound(now time.Duration, reached bool, met *setback) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	switch {
+	case !reached:
+		q.online = q.online.failed(now)
+	case met.swamped:
+		q.online = q.online.called(now, longestPause)
+	default:
+		q.online = q.online.called(now, 0)
+	}
+}
+
+func (q *queue) spell() spell {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.online
 }
 
 // change applies an event, and calls the turns that it lets begin.
