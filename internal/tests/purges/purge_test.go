@@ -35,7 +35,7 @@ func leaveOrder(w *World, p *Peer, name string, until, accepted time.Time) {
 	w.Start(p)
 }
 
-func TestAnOrderFromBeforeAnUpgradeRunsOnlyIfItCannotHaveEnded(t *testing.T) {
+func TestAnOrderOfTheSecondReleaseRunsOnlyOnceConfirmed(t *testing.T) {
 	InWorld(t, 6, 10, func(t *testing.T, w *World) {
 		phone, until := w.Phone(), time.Now()
 		since := w.Save(phone, api.Draft{Text: "tide", Time: time.Unix(1000, 0)})
@@ -50,8 +50,11 @@ func TestAnOrderFromBeforeAnUpgradeRunsOnlyIfItCannotHaveEnded(t *testing.T) {
 		w.ExpectListed(phone)
 		w.ExpectShown("tide")
 
-		w.Save(phone, api.Draft{Text: "tide"})
+		before := w.Save(phone, api.Draft{Text: "tide"})
 		leaveOrder(w, phone, "", time.Now(), time.Now())
+		time.Sleep(time.Minute)
+		w.ExpectShown("tide", before)
+		Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByOffline)[0].ID))
 		w.Drain(phone)
 		w.ExpectShown("tide")
 	})
