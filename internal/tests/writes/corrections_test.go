@@ -159,12 +159,12 @@ func TestAnEditTakesASlotAndBadOnesChangeNothing(t *testing.T) {
 		phone := w.Phone()
 		NextPeriod()
 		post := w.Save(phone, api.Draft{Text: "ferry zero"})
-		correct(w, phone, post, "ferry zero", api.Saved)
 		correct(w, phone, post, "ferry one", api.Saved)
-		correct(w, phone, post, "ferry one", api.Saved)
-		_, err := phone.Edit(w.Ctx, post.ID, api.Edit{Text: "ferry two"})
-		if _, limited := errors.AsType[*api.RateLimitError](err); !limited {
-			t.Errorf("an edit over the rate: %v", err)
+		for _, text := range []string{"ferry two", "ferry one"} {
+			_, err := phone.Edit(w.Ctx, post.ID, api.Edit{Text: text})
+			if _, limited := errors.AsType[*api.RateLimitError](err); !limited {
+				t.Errorf("an edit to %q over the rate: %v", text, err)
+			}
 		}
 		for _, text := range []string{"", string(bytes.Repeat([]byte("a"), 501))} {
 			if _, err := phone.Edit(w.Ctx, post.ID, api.Edit{Text: text}); !errors.Is(err, api.ErrInvalid) {
