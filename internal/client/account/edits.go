@@ -43,7 +43,7 @@ func (a *Account) composeAppsEdit(ctx context.Context, app posting.Signer, edit 
 
 // submitEdit holds an app's edit to the same rules as one that is made here.
 func (a *Account) submitEdit(ctx context.Context, edit *posting.Record) (api.State, error) {
-	base, _, err := a.publisher.NewestVersion(ctx, edit.Author, edit.ID)
+	base, err := a.publisher.NewestVersion(ctx, edit.Author, edit.ID)
 	if err != nil {
 		return "", err
 	}

@@ -174,18 +174,17 @@ func (d Device) StaysHeld(e Edit) bool {
 	return Device{Public: d.Public}.conflicts(d.Sent.Left(e))
 }
 
-// IsCarried reports whether it is too late to cancel an edit: it has gone out with a later one, or an app has signed
-// what is left of it into one.
+// IsCarried reports whether it is too late to cancel an edit: later ones have gone out with all of its fields, or an
+// app has signed what is left of it into one. Once its fields are set anew, nothing tells whether it had gone out.
 func (d Device) IsCarried(e Edit) bool {
 	left := d.Sent.Left(e)
-	for i, setting := range e.Settings {
+	for i, setting := range left.Settings {
 		carries := func(later Pending) bool { return later.ID > e.ID && later.Settings[i].By == e.ID }
-		hasGone := setting.By != 0 && d.Sent[i].By == setting.By && left.IsEmpty()
-		if hasGone || left.Settings[i].By != 0 && slices.ContainsFunc(d.Edits, carries) {
+		if setting.By != 0 && slices.ContainsFunc(d.Edits, carries) {
 			return true
 		}
 	}
-	return false
+	return left.IsEmpty() && !e.IsEmpty()
 }
 
 // MayGo reports whether a plan still stands, which was made when the device was as before.

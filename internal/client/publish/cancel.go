@@ -22,27 +22,38 @@ func (p *Publisher) Cancel(ctx context.Context, id string) (api.State, error) {
 	if err != nil {
 		return "", err
 	}
-	var state api.State
-	switch {
-	case j.ByCancel:
-		state, err = j.await(ctx)
-	case j.record.IsEdit():
-		err = j.cancelEdit()
-	case j.record.Kind == posting.Post:
-		state, err = j.cancelPost(ctx)
-	case j.hold() == api.ByLoss:
-		err = j.unlessDropped(j.forgetLost)
-	case j.mayBeMade():
-		err = errMayBeMade
-	case j.record.Kind == posting.Profile:
-		err = j.cancelProfile(ctx)
-	default:
-		state, err = j.cancelDelete()
-	}
+	state, err := j.cancel(ctx)
 	if err == nil && state != api.Pending && state != api.Recalled {
 		state = api.Cancelled
 	}
 	return state, err
+}
+
+// cancel goes by the submitted record. That is the listed one until the job adopts another, which withdraw refuses.
+func (j *job) cancel(ctx context.Context) (api.State, error) {
+	isLost := j.hold() == api.ByLoss
+	switch j.record.Action() {
+	case posting.Original:
+		return j.cancelPost(ctx)
+	case posting.Edit:
+		if isLost { // it stands for its whole post
+			return j.cancelPost(ctx)
+		}
+		return "", j.cancelEdit()
+	case posting.Delete, posting.Retraction, posting.Cutoff:
+		if j.first.ByCancel {
+			return j.await(ctx)
+		}
+	}
+	switch {
+	case isLost:
+		return "", j.unlessDropped(j.forgetLost)
+	case j.mayBeMade():
+		return "", errMayBeMade
+	case j.record.Kind == posting.Profile:
+		return "", j.cancelProfile(ctx)
+	}
+	return j.cancelDelete()
 }
 
 var errMayBeMade = api.Errorf(api.ErrUnavailable,
@@ -97,7 +108,7 @@ func leaveNothing(store.Writer, task) error { return nil }
 // CancelUnsent cancels a post if it is pending and has not been sent.
 func (p *Publisher) CancelUnsent(id posting.ID) error {
 	j, err := p.pendingJob(id.String())
-	if err == nil && j.record.Kind == posting.Post {
+	if err == nil && j.record.IsOriginal() {
 		err = j.withdrawPost()
 	}
 	if errors.Is(err, api.ErrConflict) || errors.Is(err, api.ErrNotFound) {
@@ -117,7 +128,7 @@ func (j *job) withdrawPost() error {
 
 func (j *job) cancelPost(ctx context.Context) (api.State, error) {
 	err := errMayBeMade
-	if !j.mayBeMade() {
+	if j.first.Adopted || !j.mayBeMade() {
 		err = j.withdrawPost()
 	}
 	signer, ok := j.secretOf(j.record.Author)
@@ -131,22 +142,18 @@ func (j *job) cancelPost(ctx context.Context) (api.State, error) {
 	return j.delete(ctx, tombstone, Origin{byCancel: true, unbounded: true})
 }
 
-// cancelDelete puts the post back in the outbox, if the delete took its place there.
+// cancelDelete puts the tasks back whose place the delete has taken.
 func (j *job) cancelDelete() (api.State, error) {
 	state := api.Cancelled
-	err := j.leaveOutbox(func(w store.Writer, t task) error {
+	err := j.leaveOutbox(func(w store.Writer, t task) (err error) {
 		if t.Recalled {
 			state = api.Recalled
 		}
-		if !t.Unfinished {
-			return nil
+		for _, replaced := range t.Replaced {
+			replaced.Task.Restored = true
+			err = cmp.Or(err, replaced.Task.put(w, replaced.Key))
 		}
-		sent := t.Admitted || t.Admission != nil
-		post := task{
-			Record: t.Former[0], Slot: t.Slot, Admitted: sent, Sent: sent, Admission: t.Admission,
-			Accepted: cmp.Or(t.PostAccepted, t.Accepted), Offline: true, Caution: t.PostCaution, Restored: true,
-		}
-		return post.put(w, taskKey(j.record.ID, posting.SumOf(post.Record)))
+		return err
 	})
 	if err != nil {
 		return "", err

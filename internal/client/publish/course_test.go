@@ -62,7 +62,7 @@ func TestCourseTranscripts(t *testing.T) {
 		"a post on a failing disk": {aPost, begin + "slot, commit: fails, rest"},
 		"a post that is retried":   {aPost, begin + "slot, commit, all: fails," + begin + "free, commit, all" + end},
 		"a post after a purge":     {aPost, begin + "slot, commit, all: cut off, heed," + begin + "cut off, heed"},
-		"a post deleted elsewhere": {aPost, begin + "slot, commit, all: deleted," + begin + "free, commit, open"},
+		"a post deleted elsewhere": {aPost, begin + "slot, commit, all: deleted, note," + begin + "free, commit, open"},
 		"a delete": {
 			aDelete, begin + "free for its post, commit, open, all, follow up" + end,
 		},

@@ -21,23 +21,25 @@ var (
 // Revising is an edit, and the version of its post that it was made from.
 type Revising struct{ Edit, Base *posting.Record }
 
-// ComposeEdit makes the version of a post that has a text. If the newest has it already, it is that one.
+// ComposeEdit makes the version of a post that has a text. It does even if the newest has that already, since only a
+// later date beats an edit that is pending on another device.
 func (p *Publisher) ComposeEdit(
 	ctx context.Context, author posting.Signer, id posting.ID, to string,
 ) (Revising, error) {
 	if err := text.CheckLabelled(to, nil); err != nil { // a text that is left out must not erase a reply's
 		return Revising{}, api.Errorf(api.ErrInvalid, "%w", err)
 	}
-	base, isNewest, err := p.NewestVersion(ctx, author.Key(), id)
+	base, err := p.NewestVersion(ctx, author.Key(), id)
 	switch {
 	case err != nil:
 		return Revising{}, err
 	case base.IsSetRecord():
 		return Revising{}, api.Errorf(api.ErrInvalid, "this post is part of a list, and cannot be edited")
-	case base.Text == to && isNewest && author.For == nil:
-		return Revising{base, base}, nil
 	}
 	edit, err := author.Edit(base, p.Stamp(), to)
+	if err == nil && author.For != nil && p.guessesAfter(base) { // it cannot be marked later
+		edit, err = author.AsGuess(edit)
+	}
 	if err != nil {
 		return Revising{}, api.Errorf(api.ErrInvalid, "%w", err)
 	}
@@ -58,36 +60,34 @@ func (p *Publisher) asEdit(author posting.Signer, post *posting.Record, of api.E
 	return author.Edit(&first, of.Time, post.Text)
 }
 
-// NewestVersion returns that of a post which can be edited. isNewest says that it is pending here or that the network
-// has nothing later.
-func (p *Publisher) NewestVersion(
-	ctx context.Context, author posting.Key, id posting.ID,
-) (post *posting.Record, isNewest bool, err error) {
+// NewestVersion returns that of a post which can be edited.
+func (p *Publisher) NewestVersion(ctx context.Context, author posting.Key, id posting.ID) (*posting.Record, error) {
 	if id = p.Current(id); !id.By(author) {
-		return nil, false, api.Errorf(api.ErrForbidden, "the post is another identity's")
+		return nil, api.Errorf(api.ErrForbidden, "the post is another identity's")
 	}
 	pending, err := p.newestPending(id)
 	switch {
 	case err != nil:
-		return nil, false, err
+		return nil, err
 	case pending != nil && pending.IsOriginal():
-		return nil, false, errPostPending
+		return nil, errPostPending
 	case store.Peek(p.Store, func(tx store.Reader) bool { k, _ := keptIn(tx, id); return k.State == api.Deleted }):
-		return nil, false, errDeleted
+		return nil, errDeleted
 	}
 	found, sure := p.Find(ctx, shard.Author(author, shard.Posts), id)
 	if pending, err = p.newestPending(id); err != nil { // it may have got its true date meanwhile
-		return nil, false, err
+		return nil, err
 	}
-	switch post = posting.Merge(posting.Merge(pending, p.SavedPost(id)), found); {
+	post := posting.Merge(posting.Merge(pending, p.SavedPost(id)), found)
+	switch {
 	case post == nil && sure:
-		return nil, false, errNoSuchPost
+		return nil, errNoSuchPost
 	case post == nil:
-		return nil, false, errPostUnknown
+		return nil, errPostUnknown
 	case post.Kind != posting.Post:
-		return nil, false, errDeleted
+		return nil, errDeleted
 	}
-	return post, sure || post == pending, nil
+	return post, nil
 }
 
 func (p *Publisher) newestPending(id posting.ID) (pending *posting.Record, err error) {
@@ -100,14 +100,15 @@ func (p *Publisher) newestPending(id posting.ID) (pending *posting.Record, err e
 
 // Revise publishes an edit.
 func (p *Publisher) Revise(ctx context.Context, r Revising) (api.State, error) {
-	if r.Edit.IsOriginal() {
-		return api.Saved, nil
-	}
-	// An edit is dated after its base, and so takes over a guess that lies ahead.
-	followsGuess := r.Base.Revision.Time().Sub(p.Verifier.Now()) > rightEnough
-	t := task{Record: r.Edit.Raw, Guessed: !p.Clock.Confirmed() || followsGuess}
+	t := task{Record: r.Edit.Raw, Guessed: p.guessesAfter(r.Base), Taken: p.thisMoment()}
 	if r.Edit.Supersedes(r.Base) {
 		t.Former = [][]byte{r.Base.Raw}
+		// A repeat takes the place of the first request. If that is too late, it follows it as any edit does.
+		if last := p.jobOf(r.Base); last != nil && len(last.first.Former) > 0 && r.Edit.Text == r.Base.Text {
+			if anew, err := last.dateNow(); err == nil {
+				return p.awaitSignedAnew(ctx, anew)
+			}
+		}
 	}
 	j, err := p.submit(t, r.Edit, Origin{}, nil)
 	if err != nil {
@@ -123,6 +124,23 @@ func (j *job) awaitRevision(ctx context.Context) (api.State, error) {
 		return "", errDeleted
 	}
 	return state, err
+}
+
+// awaitSignedAnew is awaitRevision for an edit that has been put in the outbox. Another request may have taken it out.
+func (p *Publisher) awaitSignedAnew(ctx context.Context, edit *posting.Record) (api.State, error) {
+	if j := p.jobOf(edit); j != nil {
+		return j.awaitRevision(ctx)
+	}
+	pending, err := p.newestPending(edit.ID) // first, since a job leaves its receipt as it leaves the outbox
+	switch saved := p.SavedPost(edit.ID); {
+	case err != nil:
+		return "", err
+	case saved != nil && !edit.Supersedes(saved):
+		return api.Saved, nil
+	case pending != nil && pending.Text == edit.Text:
+		return api.Pending, nil
+	}
+	return "", errCancelled
 }
 
 // cancelEdit leaves the post as it was. An edit that may have gone out can only be followed by another.

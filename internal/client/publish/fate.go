@@ -35,6 +35,7 @@ type fate struct {
 var (
 	errCancelled = api.Errorf(api.ErrConflict, "the write was cancelled")
 	errSent      = api.Errorf(api.ErrConflict, "too late to cancel: the write may already have reached other peers")
+	errAdopted   = api.Errorf(api.ErrConflict, "too late to cancel: another device has published this version of the post")
 )
 
 // unlessDropped runs f under the lock, or returns why the write was dropped.
@@ -45,6 +46,12 @@ func (j *job) unlessDropped(f func() error) error {
 		return j.dropped
 	}
 	return f()
+}
+
+// savedTask returns the task as it is listed, or why it was dropped.
+func (j *job) savedTask() (t task, err error) {
+	err = j.unlessDropped(func() error { t = j.latest; return nil })
+	return t, err
 }
 
 // save records the job's progress. Only its own goroutine calls it, and must before it sends the record.
@@ -86,7 +93,9 @@ func (j *job) refuse(reason error) {
 // withdraw drops a kept write that has not been sent, and has leave write what takes its place.
 func (j *job) withdraw(reason error, leave func(store.Writer, task) error) error {
 	return j.unlessDropped(func() error {
-		if j.latest.Sent {
+		if j.latest.Adopted {
+			return errAdopted
+		} else if j.latest.Sent {
 			return errSent
 		}
 		err := j.Store.Update(func(w store.Writer) error {

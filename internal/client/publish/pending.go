@@ -17,13 +17,16 @@ var ErrNotPending = api.Errorf(api.ErrNotFound, "no write with this id is pendin
 // pendingID names a write in the outbox. A profile has its key's name, since several versions may be pending.
 // A post that a cancel has restored is named apart from its delete, or a repeat of that cancel would take it too.
 func pendingID(key []byte, t task, record *posting.Record) string {
-	switch {
-	case record.Kind == posting.Profile:
-		return "p" + base64.RawURLEncoding.EncodeToString(key[len(record.ID):])
-	case record.IsEdit():
+	switch record.Action() {
+	case posting.Original:
+		if t.Restored {
+			return record.ID.String() + api.RestoredSuffix
+		}
+	case posting.Edit:
 		return "e" + base64.RawURLEncoding.EncodeToString(key[len(record.ID):])
-	case record.Kind == posting.Post && t.Restored:
-		return record.ID.String() + api.RestoredSuffix
+	case posting.NoAction:
+		return "p" + base64.RawURLEncoding.EncodeToString(key[len(record.ID):])
+	case posting.Delete, posting.Retraction, posting.Cutoff:
 	}
 	return record.ID.String()
 }
@@ -65,7 +68,7 @@ func (p *Publisher) Pending() ([]api.PendingWrite, error) {
 	})
 	for i, record := range records {
 		switch {
-		case record.IsOriginal() && !writes[i].Cancellable:
+		case record.IsOriginal() && !writes[i].Cancellable && !tasks[i].Adopted:
 			_, writes[i].Cancellable = p.secretOf(record.Author)
 		case record.Kind == posting.Profile:
 			p.describeEdit(&writes[i], tasks[i], record)
@@ -81,13 +84,13 @@ func describe(t task, record *posting.Record) api.PendingWrite {
 		write.Waiting = api.ForConfirmation
 	}
 	dated := int64(record.ID.Order()) // the first release did not note when it accepted a write
-	switch record.Kind {
-	case posting.Post:
+	switch record.Action() {
+	case posting.Original, posting.Edit:
 		write.Kind, write.Time, write.Text, write.Payload = api.PostWrite, record.ID.Time(), record.Text, record.Payload
 		if write.Labels = record.Labels; record.IsEdit() {
 			write.Kind, write.Post = api.EditWrite, record.ID.String()
 		}
-	case posting.Tombstone:
+	case posting.Delete, posting.Retraction, posting.Cutoff:
 		write.Kind, write.Time = api.DeleteWrite, record.ID.Time()
 		if len(t.Former) > 0 {
 			if post, err := posting.Parse(t.Former[0]); err == nil {

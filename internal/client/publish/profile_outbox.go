@@ -146,7 +146,7 @@ func (p *Publisher) describeEdit(write *api.PendingWrite, t task, record *postin
 }
 
 var (
-	errCarried = api.Errorf(api.ErrConflict, "too late to cancel: a later version of the profile has this one's changes")
+	errCarried = api.Errorf(api.ErrConflict, "too late to cancel: a later change has carried or replaced this one")
 	errWentOut = api.Errorf(api.ErrConflict,
 		"the change is no longer pending, but it had gone out before it was held, so it may have shown")
 	errRemoved = api.Errorf(api.ErrConflict,
@@ -168,8 +168,8 @@ func (j *job) checkConfirmable() error {
 	if j.hold() != api.ByProfile {
 		return nil
 	}
-	var t task
-	if err := j.unlessDropped(func() error { t = j.latest; return nil }); err != nil {
+	t, err := j.savedTask()
+	if err != nil {
 		return err
 	}
 	d, _, err := j.Device(j.record.Author, nil)
@@ -193,8 +193,12 @@ func (j *job) cancelProfile(ctx context.Context) error {
 		return err
 	}
 	defer sent()
+	t, err := j.savedTask()
+	if err != nil {
+		return err
+	}
 	d, _, err := j.Device(j.record.Author, nil)
-	if err != nil || d.IsCarried(j.first.edit()) {
+	if err != nil || d.IsCarried(t.edit()) {
 		return cmp.Or(err, errCarried)
 	}
 	forgetNote := func(w store.Writer, _ task) error {

@@ -5,7 +5,6 @@ package publish
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -77,6 +76,8 @@ type Publisher struct {
 	found   *lru.Cache[posting.ID, []byte]
 	routes  *lru.Cache[ring.Position, keptRoutes]
 	checker *checker
+	// run tells this start of the peer from its others.
+	run int64
 
 	// mu guards what follows.
 	mu     sync.Mutex
@@ -94,7 +95,7 @@ type Publisher struct {
 
 // Start resumes the writes that are in the outbox.
 func Start(cfg Config) *Publisher {
-	p := &Publisher{Config: cfg, jobs: map[string]*job{}, halted: map[posting.ID]int{}}
+	p := &Publisher{Config: cfg, jobs: map[string]*job{}, halted: map[posting.ID]int{}, run: time.Now().UnixNano()}
 	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
 	p.queue.schedule.paceWait = p.paceWait
 	p.found, _ = lru.New[posting.ID, []byte](maxJobs) // fails only for a size below 1
@@ -223,79 +224,14 @@ func (p *Publisher) stamp(now time.Time) time.Time {
 	return now
 }
 
-// Tombstone makes the record that deletes one of the author's posts.
-func (p *Publisher) Tombstone(ctx context.Context, author posting.Signer, id posting.ID) (*posting.Record, error) {
-	if !id.By(author.Key()) {
-		return nil, api.Errorf(api.ErrForbidden, "the post is another identity's")
-	}
-	tombstone, err := author.Tombstone(id)
-	if err != nil || id.IsCutoff() || errors.Is(p.Verifier.Verify(tombstone), posting.ErrFuture) && p.isSurelyNoPost(ctx, tombstone) {
-		return nil, errNoSuchPost
-	}
-	return tombstone, nil
-}
-
-// isSurelyNoPost is for a tombstone that no replica would rule on yet. Its date proves nothing, since clocks can go back.
-func (p *Publisher) isSurelyNoPost(ctx context.Context, tombstone *posting.Record) bool {
-	if _, err := p.Receipt(tombstone.ID); !errors.Is(err, api.ErrNotFound) {
-		return false
-	}
-	found, sure := p.Find(ctx, shard.Author(tombstone.Author, shard.Posts), tombstone.ID)
-	return found == nil && sure
-}
-
 // Adopt sees a post or delete through that was found in its author's shard. That comes first, so its terms may lack it.
 func (p *Publisher) Adopt(ctx context.Context, record *posting.Record) (api.State, error) {
 	if record.Kind == posting.Tombstone {
 		return p.delete(ctx, record.Finished(), Origin{adopted: true})
 	}
-	j, err := p.submit(task{Record: record.Raw}, record, Origin{}, nil)
+	j, err := p.submit(task{Record: record.Raw, Adopted: true}, record, Origin{}, nil)
 	if err != nil {
 		return "", err
 	}
 	return j.awaitCurrent(ctx)
-}
-
-func (p *Publisher) delete(ctx context.Context, tombstone *posting.Record, origin Origin) (api.State, error) {
-	j, err := p.startDelete(tombstone, origin)
-	if err != nil {
-		return "", err
-	}
-	state, err := j.await(ctx)
-	// On a slow link no repeat ends in time. This peer has seen the delete through, and the post has not shown since.
-	if post, seen := p.found.Peek(tombstone.ID); seen && post == nil && state == api.Pending {
-		state = api.Saved
-	}
-	return state, err
-}
-
-// startDelete returns the job of a tombstone. A receipt spares it no work, since the network may have lost it.
-func (p *Publisher) startDelete(tombstone *posting.Record, origin Origin) (*job, error) {
-	id := tombstone.ID
-	t := task{Record: tombstone.Raw, ByCancel: origin.byCancel, Sent: origin.adopted}
-	t.Asked = origin == Origin{}
-	var replacePost func(store.Writer) error
-	if post, ok := p.halt(id); ok {
-		t.Former, t.Slot, t.Unfinished = append([][]byte{post.Record}, post.Former...), post.Slot, true
-		// To earn its tombstone a free admission, a held post would have to be put on its author's shard.
-		t.Admitted, t.Admission = post.Admitted && post.Caution.hold() == "", post.Admission
-		t.PostCaution, t.PostAccepted = post.Caution, post.Accepted
-		// The tombstone takes the post's place in one step, so that a crash leaves one or the other.
-		replacePost = func(w store.Writer) error { return w.Delete(store.Outbox, taskKey(id, posting.SumOf(post.Record))) }
-	} else if kept, _ := p.kept(id); kept.State == api.Saved {
-		t.Former, t.Admitted = [][]byte{kept.Record}, true
-	} else if post, _ := p.found.Peek(id); post != nil {
-		t.Former = [][]byte{post}
-	} else {
-		t.Homes = kept.homes()
-	}
-	j, err := p.submit(t, tombstone, origin, replacePost)
-	if err == nil {
-		err = j.confirm()
-	}
-	if err == nil && t.Unfinished {
-		err = j.keep()
-	}
-	p.resume(id)
-	return j, err
 }

@@ -33,7 +33,11 @@ func HoldWrites(w store.Writer, which func(*posting.Record) bool) (err error) {
 func (p *Publisher) Confirm(ctx context.Context, id string) (api.State, error) {
 	j, err := p.pendingJob(id)
 	if err == nil && j.record.IsEdit() && j.hold() == api.ByVersion {
-		return j.editAnew(ctx)
+		anew, err := j.dateNow()
+		if err != nil {
+			return "", err
+		}
+		return p.awaitSignedAnew(ctx, anew)
 	} else if err == nil {
 		err = j.confirm()
 	}

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -38,12 +39,16 @@ type task struct {
 	Restored bool `cbor:"11,keyasint,omitzero"`
 	// Offline says that Accepted was taken from a clock that was not confirmed.
 	Offline bool `cbor:"41,keyasint,omitzero"`
-	// Guessed says that an edit was dated by such a clock, and that nothing has shown its date to be right.
+	// Guessed says that a post or an edit was dated by such a clock, and that nothing has shown its date to be right.
 	Guessed bool `cbor:"51,keyasint,omitzero"`
+	// Adopted says that Record is another device's version of a post. That is public, whatever this peer does.
+	Adopted bool `cbor:"52,keyasint,omitzero"`
+	// Taken is Accepted by clocks that cannot be wrong, but last only until a restart.
+	Taken moment `cbor:"53,keyasint,omitzero"`
+	// Replaced are the tasks whose place a tombstone has taken, for when it is cancelled.
+	Replaced []keyedTask `cbor:"54,keyasint,omitzero"`
 	// Homes are those of the terms of a tombstone's post, if that was cancelled here and its text is gone.
 	Homes []ring.Position `cbor:"16,keyasint,omitzero"`
-	// PostAccepted is that of an Unfinished post, for when its delete is cancelled.
-	PostAccepted int64 `cbor:"19,keyasint,omitzero"`
 	// Unconfirmed is how a store of version 3 says Caution.Copied.
 	Unconfirmed bool `cbor:"21,keyasint,omitzero"`
 	// Caution is as it was last written. A job has the present one. PostCaution is that of an Unfinished post.
@@ -61,12 +66,24 @@ type task struct {
 	Edit *profile.Edit `cbor:"50,keyasint,omitzero"`
 }
 
+type keyedTask struct {
+	_    struct{} `cbor:",toarray"`
+	Key  []byte
+	Task task
+}
+
 func (t *task) isDuty() bool { return t.Pause > 0 }
 
-func (t *task) isCancellable() bool { return (!t.Sent || t.Caution.Lost) && !t.ByCancel }
+func (t *task) isCancellable() bool { return (!t.Sent || t.Caution.Lost) && !t.ByCancel && !t.Adopted }
 
 // knowsTerms reports whether a tombstone can be taken to its post's terms.
 func (t *task) knowsTerms() bool { return len(t.Former) > 0 || len(t.Homes) > 0 }
+
+// displaces reports whether a record is among the former versions.
+func (t *task) displaces(raw []byte) bool {
+	sum := posting.SumOf(raw)
+	return slices.ContainsFunc(t.Former, func(former []byte) bool { return posting.SumOf(former) == sum })
+}
 
 func decodeTask(encoded []byte) (t task, record *posting.Record, err error) {
 	if cbor.Unmarshal(encoded, &t) != nil {
@@ -77,6 +94,7 @@ func decodeTask(encoded []byte) (t task, record *posting.Record, err error) {
 	if record, err = posting.Parse(t.Record); err == nil {
 		t.upgrade(record)
 		t.upgradeEdit(encoded, record)
+		t.upgradeReplaced(encoded)
 	}
 	return t, record, err
 }

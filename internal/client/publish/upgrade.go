@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -126,6 +127,27 @@ func decodeFirstTask(encoded []byte) (task, error) {
 func (t *task) upgrade(record *posting.Record) {
 	t.Caution.Copied = t.Caution.Copied || t.Unconfirmed || !t.Upgraded && record.IsSetRecord()
 	t.Unconfirmed, t.Inherited = false, t.Inherited || !t.Upgraded
+}
+
+// upgradeReplaced makes a task of what earlier releases kept of the one that a tombstone replaced.
+func (t *task) upgradeReplaced(encoded []byte) {
+	if !t.Unfinished || t.Adopted || len(t.Replaced) > 0 || len(t.Former) == 0 {
+		return
+	}
+	var old struct {
+		Accepted int64   `cbor:"19,keyasint"`
+		Caution  caution `cbor:"23,keyasint"`
+	}
+	_ = cbor.Unmarshal(encoded, &old) // the first release's tasks have neither
+	post, err := posting.Parse(t.Former[0])
+	if err != nil {
+		return
+	}
+	sent := t.Admitted || t.Admission != nil
+	t.Replaced = []keyedTask{{Key: taskKey(post.ID, post.Sum), Task: task{
+		Record: post.Raw, Former: t.Former[1:], Slot: t.Slot, Admitted: sent, Sent: sent, Admission: t.Admission,
+		Accepted: cmp.Or(old.Accepted, t.Accepted), Offline: true, Guessed: post.IsEdit(), Caution: old.Caution,
+	}}}
 }
 
 // awaitsNewParts reports whether the job is an earlier release's delete of a part of a list, while a new part is in the

@@ -27,6 +27,12 @@ const editFieldSize = 12 + 8
 // Revision orders the edits of one post: the edit's time, then its salt. It is zero in a post's first version.
 type Revision [16]byte
 
+// guessMark begins the salt of an edit whose date nothing has confirmed. Of two edits of one date, that is the later.
+const guessMark = "\xff\xff\xff\xff"
+
+// IsGuess reports whether the edit's date may be wrong by any amount.
+func (v Revision) IsGuess() bool { return string(v[8:8+len(guessMark)]) == guessMark }
+
 // Time is when the edit was made, or zero for a first version.
 func (v Revision) Time() time.Time {
 	if v == (Revision{}) {
@@ -63,13 +69,21 @@ func IsEdit(raw []byte) bool {
 
 // Edit signs the version that follows one of the signer's posts. It has a new text, and the same labels and payload.
 func (s Signer) Edit(post *Record, at time.Time, text string) (*Record, error) {
-	order := max(OrderAt(at), post.ID.Order()+1, post.Revision.order()+1)
+	return s.edit(post, max(OrderAt(at), post.ID.Order()+1, post.Revision.order()+1), text, "")
+}
+
+// AsGuess signs an edit anew, with the same date and a mark that this may be wrong.
+func (s Signer) AsGuess(edit *Record) (*Record, error) {
+	return s.edit(edit, edit.Revision.order(), edit.Text, guessMark)
+}
+
+func (s Signer) edit(post *Record, order uint64, text, mark string) (*Record, error) {
 	f, _ := readPost(post.Raw)
 	f.textRules, f.epoch, f.nonce = TextRules, 0, s.nonce()
 	f.edit = binary.BigEndian.AppendUint64(bytes.Clone(post.ID[20:]), order)
 	salt := hmac.New(sha256.New, s.saltKey())
 	salt.Write(slices.Concat(f.edit, []byte(text)))
-	f.body = slices.Concat(post.ID[:8], salt.Sum(nil)[:8], []byte(text))
+	f.body = slices.Concat(post.ID[:8], salt.Sum([]byte(mark))[:8], []byte(text))
 	edit, err := Parse(append(f.inFormatFour(s.Key()), make([]byte, signatureSize)...))
 	if err != nil || s.For != nil {
 		return edit, err

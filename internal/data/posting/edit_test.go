@@ -67,3 +67,16 @@ func TestAnEditThatIsShownUnsignedRetractsNothing(t *testing.T) {
 		t.Errorf("it is %+v: %v", shown, err)
 	}
 }
+
+func TestAnEditKeepsItsDateAsAGuess(t *testing.T) {
+	versions, verifier := versionsOfAPost(t)
+	edit, next := versions[2], versions[4]
+	guess, err := Signer{Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}.AsGuess(edit)
+	if err != nil || verifier.Verify(guess) != nil {
+		t.Fatal("the guess is no valid record:", err)
+	}
+	if edit.Revision.IsGuess() || !guess.Revision.IsGuess() || guess.Text != edit.Text ||
+		!guess.Revision.Time().Equal(edit.Revision.Time()) || !next.Supersedes(guess) {
+		t.Errorf("%+v has become %+v", edit, guess)
+	}
+}

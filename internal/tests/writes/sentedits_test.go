@@ -95,3 +95,25 @@ func TestASentEditEndsIfItsDeviceHasSetItsFieldsSince(t *testing.T) {
 		w.ExpectListed(phone)
 	})
 }
+
+func TestAChangeThatHasShownIsNotCalledCancelledWhileItsSuccessorIsPending(t *testing.T) {
+	withSentEdit(t, true, func(w *World, phone, laptop *Peer, key string, send func()) {
+		send()
+		Must(laptop.Profile(w.Ctx, key))
+		Must(laptop.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("fishes")}))
+		Offline(phone, false)
+		held := w.ExpectHeld(phone, api.ByProfile)[0]
+		send()
+		for _, write := range Must(phone.Pending(w.Ctx)) {
+			if write.Cancellable {
+				w.T.Errorf("a change that has gone out is listed as %+v", write)
+			}
+		}
+		if state, err := phone.Cancel(w.Ctx, held.ID); err == nil {
+			w.T.Errorf("its cancel says %s", state)
+		}
+		Offline(phone, false)
+		w.Drain(phone)
+		w.ExpectProfile(key, "heron//wades/")
+	})
+}

@@ -17,7 +17,7 @@
 
 A confirm signs a held edit anew with the present time. The device's own later edit or delete ends it. Of several edits in a row only the last is dated anew and sent: each would read the network's time at another moment, and they could change places.
 
-**What is left.** The last row, if the clock was wrong at the edit and the edit arrives first. [Nothing on the device tells](clock-behind-redates-offline-writes.md) that clock from a right one.
+**What is left.** The last row, if the clock was wrong at the edit and the edit arrives first. [Nothing on the device tells](clock-behind-redates-offline-writes.md) that clock from a right one, so [the other device asks](restart-hides-a-wrong-date.md).
 
 **Rejected,** by reasoning.
 
@@ -33,8 +33,6 @@ An edit that was confirmed offline was held again: its new job looked like one f
 **Cost.** In the second and third rows a member is asked though nobody else has edited. The last row takes one more read.
 
 **Test.** `TestTheLaterEditOfAPostWinsWhateverTheClockAndOrder`, `TestAnEditOfAPostThatCannotBeDatedIsHeld`, `TestAnEditOfAPostLosesNothingByAClockThatIsPutRight` and those in `slowclockedits_test.go`.
-
-**Expected to fail:** `TestKnownBugAnEditKeepsTheDateOfAClockThatARestartPutRight`.
 
 ## An edit on top of a guess
 

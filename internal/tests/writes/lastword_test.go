@@ -1,0 +1,141 @@
+package writes_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+)
+
+// request is an edit that a device has taken, or a delete if it has no text.
+type request struct {
+	device *Peer
+	text   string
+}
+
+// corrector edits, deletes and cancels on three devices, and remembers the order of what it has not cancelled.
+type corrector struct {
+	*World
+	members, devices []*Peer
+	ids, words       []string
+	requests         map[string][]request
+	// repeated are the texts that several requests have had, which a listing does not tell apart.
+	repeated map[string]bool
+}
+
+func (c *corrector) newText(step int) string {
+	return fmt.Sprint(oneOf(c.words...), " ", oneOf(c.words...), " step", step)
+}
+
+// lastWords returns the text that each post must end with, unless it is deleted.
+func (c *corrector) lastWords() map[string]string {
+	texts := map[string]string{}
+	for id, requests := range c.requests {
+		if !slices.ContainsFunc(requests, func(r request) bool { return r.text == "" }) {
+			texts[id] = requests[len(requests)-1].text
+		}
+	}
+	return texts
+}
+
+func (c *corrector) act(step int) {
+	device, id := oneOf(c.devices...), oneOf(c.ids...)
+	kind := oneOf("edit", "edit", "edit", "edit", "again", "cancel", "cancel", "link", "link", "restart", "restart", "rare")
+	if kind == "rare" {
+		kind = oneOf("delete", "member")
+	}
+	c.T.Log(time.Now().Format(time.TimeOnly), step, kind, "on", slices.Index(c.devices, device), slices.Index(c.ids, id))
+	switch kind {
+	case "edit":
+		c.edit(device, id, c.newText(step))
+	case "again":
+		if text := oneOf(c.requests[id]...).text; text != "" {
+			c.repeated[text] = true
+			c.edit(device, id, text)
+		}
+	case "delete":
+		Must(device.Delete(c.Ctx, id, ""))
+		c.requests[id] = append(c.requests[id], request{device: device})
+	case "cancel":
+		if pending := Must(device.Pending(c.Ctx)); len(pending) > 0 {
+			c.cancel(device, oneOf(pending...))
+		}
+	case "link":
+		Offline(device, rand.IntN(3) == 0)
+	case "restart":
+		c.RestartOffline(device, oneOf(0, 0, 30*time.Second, -time.Hour))
+	case "member":
+		c.Tune = nil // or it would come back as a client
+		c.Restart(oneOf(c.members[1:]...))
+	}
+	time.Sleep(3 * time.Second) // confirmed clocks may differ too
+}
+
+func (c *corrector) edit(device *Peer, id, text string) {
+	_, err := device.Edit(c.Ctx, id, api.Edit{Text: text})
+	if _, lives := c.lastWords()[id]; err == nil {
+		c.requests[id] = append(c.requests[id], request{device, text})
+	} else if !errors.Is(err, api.ErrUnavailable) && (lives || !errors.Is(err, api.ErrNotFound)) {
+		c.T.Fatal(err)
+	}
+}
+
+func (c *corrector) cancel(device *Peer, write api.PendingWrite) {
+	id, cancelled := write.Post, request{device, write.Text}
+	if write.Kind == api.DeleteWrite {
+		id, cancelled.text = write.ID, ""
+	}
+	if c.repeated[cancelled.text] {
+		return
+	}
+	if state, _ := device.Cancel(c.Ctx, write.ID); state == api.Cancelled { // it may be too late
+		c.requests[id] = slices.DeleteFunc(c.requests[id], func(r request) bool { return r == cancelled })
+	}
+}
+
+// settle brings the devices online, and answers each question as a member would who remembers the order.
+func (c *corrector) settle() {
+	for _, i := range rand.Perm(len(c.devices)) {
+		Offline(c.devices[i], false)
+		time.Sleep(time.Minute)
+	}
+	last, byVersion := c.lastWords(), func(write api.PendingWrite) bool { return write.Held == api.ByVersion }
+	for _, device := range c.devices {
+		c.Eventually("nothing is pending", func() bool { return answerHolds(c.World, device, byVersion, last) == 0 })
+	}
+	time.Sleep(Due)
+	for _, word := range c.words {
+		expectUnder(c.World, word, last)
+	}
+}
+
+func TestTheLastWordOnAPostWinsAmongCancelsWrongClocksAndRestarts(t *testing.T) {
+	InWorld(t, 7, 1000, func(t *testing.T, w *World) {
+		c := &corrector{
+			World: w, members: slices.Clone(w.Peers), words: Numbered("w", 5),
+			requests: map[string][]request{}, repeated: map[string]bool{},
+		}
+		phone := w.Phone()
+		c.devices = []*Peer{phone, w.LaptopOf(phone), w.LaptopOf(phone)}
+		for round := 0; round < 3 && !t.Failed(); round++ {
+			c.ids = nil
+			for i := range 2 {
+				draft := api.Draft{Text: c.newText(-1 - 2*round - i), Time: time.Now()}
+				id := w.Save(phone, draft).ID
+				for _, device := range c.devices[1:] { // so that each can edit it offline
+					w.Save(device, draft)
+				}
+				c.ids, c.requests[id] = append(c.ids, id), []request{{phone, draft.Text}}
+			}
+			for step := range 30 {
+				c.act(30*round + step)
+			}
+			c.settle()
+		}
+	})
+}
