@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
 )
@@ -114,20 +113,24 @@ func TestAnEditOfAPostLosesNothingByAClockThatIsPutRight(t *testing.T) {
 	})
 }
 
-func TestKnownBugAnEditKeepsTheDateOfAClockThatARestartPutRight(t *testing.T) {
-	for _, ahead := range []time.Duration{-time.Hour, 2 * time.Minute} {
-		t.Run(fmt.Sprint(ahead), func(t *testing.T) {
-			InWorld(t, 7, 100, func(t *testing.T, w *World) {
-				r := editOnBoth(w, ahead, false)
-				r.ahead.Store(0)
-				r.restartPhone()
-				knownbug.Always(t, func() error {
-					if text, pending := r.arrive(true); text != "ferry later" && len(pending) == 0 {
-						return fmt.Errorf("the post says %q, and nothing is held", text)
-					}
-					return nil
-				})
-			})
-		})
-	}
+// Nothing on the phone tells that its clock was wrong, so whichever device comes second must ask.
+func TestAnEditLosesNothingByAClockThatARestartPutRight(t *testing.T) {
+	eachClockAndOrder(t, func(t *testing.T, w *World, ahead time.Duration, phoneFirst bool) {
+		r := editOnBoth(w, ahead, false)
+		r.ahead.Store(0)
+		r.restartPhone()
+		r.arrive(phoneFirst)
+		asked := map[bool]*Peer{true: r.laptop, false: r.phone}[phoneFirst]
+		held := Must(asked.Pending(w.Ctx))
+		if len(held) == 0 {
+			t.Fatal("nothing is held")
+		}
+		last := map[string]string{held[0].Post: "ferry later"}
+		byVersion := func(write api.PendingWrite) bool { return write.Held == api.ByVersion }
+		w.Eventually("nothing is pending", func() bool { return answerHolds(w, asked, byVersion, last) == 0 })
+		w.ExpectListed(r.phone)
+		w.ExpectListed(r.laptop)
+		time.Sleep(Due)
+		expectTexts(w, map[string]string{"ferry": "ferry later", "early": "", "earlier": "", "one": "", "two": ""})
+	})
 }
