@@ -105,7 +105,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: editPost
-      summary: Give a saved post a new text, from any of its author's devices. Safe to repeat.
+      summary: Give a saved post a new text, from any of its author's devices. A repeat is a later edit, and counts against the rate.
       requestBody:
         required: true
         content:

@@ -105,7 +105,6 @@ func (t *task) replace(versions []keyedTask) {
 	t.Replaced, t.Slot, t.Unfinished = versions, post.Slot, true
 	// To earn its tombstone a free admission, a held post would have to be put on its author's shard.
 	t.Admitted, t.Admission = post.Admitted && post.Caution.hold() == "", post.Admission
-	t.PostCaution = post.Caution
 	for _, version := range versions {
 		for _, raw := range append([][]byte{version.Task.Record}, version.Task.Former...) {
 			if !t.displaces(raw) {

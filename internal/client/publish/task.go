@@ -51,9 +51,8 @@ type task struct {
 	Homes []ring.Position `cbor:"16,keyasint,omitzero"`
 	// Unconfirmed is how a store of version 3 says Caution.Copied.
 	Unconfirmed bool `cbor:"21,keyasint,omitzero"`
-	// Caution is as it was last written. A job has the present one. PostCaution is that of an Unfinished post.
-	Caution     caution `cbor:"22,keyasint,omitzero"`
-	PostCaution caution `cbor:"23,keyasint,omitzero"`
+	// Caution is as it was last written. A job has the present one.
+	Caution caution `cbor:"22,keyasint,omitzero"`
 	// Asked says that a tombstone is one that its member has asked for by itself.
 	Asked bool `cbor:"40,keyasint,omitzero"`
 	// Recalled says that a tombstone may be among its author's recalls, from which nothing takes it back.
