@@ -9,5 +9,5 @@ func (n *Node) Duty(at ring.Position) (reads, flags, writes bool) {
 		return false, false, false
 	}
 	role := n.replica.RoleAt(at)
-	return role.Reads, role.Reads && role.Partial, role.Writes
+	return role.Reads, role.Reads && role.Copy.Waits(), role.Writes
 }

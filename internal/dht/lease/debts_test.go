@@ -36,3 +36,35 @@ func TestADebtThatThreeReplicasOweKeepsItsDateWhoeverAnsweredLast(t *testing.T) 
 		t.Errorf("renewed %t, to %v, dated %d s later", ok, &next.History, next.DoubtUntil-s.DoubtUntil)
 	}
 }
+
+// The last roll call asks only for those who were lost since that date.
+func TestADebtKeepsTheDateAtWhichItsRangeWasLastWhole(t *testing.T) {
+	self, evening := Self{ID: idOf(0), Wall: noon.Add(6 * time.Hour)}, noon.Add(6*time.Hour)
+	debtor := inDoubt(lostSet)
+	debtor.SureAt, debtor.Since = cutAt, 0
+	standIn, late := debtor, debtor
+	standIn.Rooted, late.SureAt = false, evening.Unix()
+	newcomer := State{Named: oldSet, History: History{Proven: true, Active: true}}
+	reform := func(s State, heard []Report) (State, bool) { return s.Reform(self, heard, evening, Suspicion) }
+	renew := func(s State, heard []Report) (State, bool) { return s.Renew(self, heard, now, 0) }
+	for name, c := range map[string]struct {
+		step        func(State, []Report) (State, bool)
+		own, fellow State
+		fellows     int
+	}{
+		"a newcomer re-forms beside a debtor":  {reform, newcomer, debtor, 1},
+		"a newcomer re-forms beside stand-ins": {reform, newcomer, standIn, 3},
+		"a stand-in re-forms again":            {reform, standIn, newcomer, 2},
+		"fellows have a later date":            {renew, debtor, late, 4},
+		"three fellows have an earlier one":    {renew, late, debtor, 3},
+	} {
+		heard := append(reports(c.fellow.History, span(1, 1+c.fellows)...), reports(newcomer.History, span(1+c.fellows, 5)...)...)
+		if s, ok := c.step(c.own, heard); !ok || s.CallSince() != cutAt {
+			t.Errorf("%s: %t, to %v, calling from %d s later", name, ok, &s.History, s.CallSince()-cutAt)
+		}
+	}
+	heard := append(reports(debtor.History, 1, 2), reports(late.History, 3, 4)...)
+	if s, _ := renew(late, heard); s.CallSince() != late.SureAt {
+		t.Error("two fellows can date a debt back")
+	}
+}

@@ -1,10 +1,13 @@
 package lease
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/base/ring"
 )
 
 // History is what a peer knows of the past of one stretch, apart from the set it names now.
@@ -151,8 +154,31 @@ func (h *History) lists(s Set) bool {
 
 // doubt begins a day's wait for a set that has been out of reach for some time.
 func (h *History) doubt(wall time.Time, stuck time.Duration) {
-	h.SureAt = earlier(h.RollSince(), wall.Add(-stuck-Term).Unix())
+	h.SureAt = earlier(cmp.Or(h.SureAt, h.RollSince()), wall.Add(-stuck-Term).Unix())
 	h.DoubtUntil = wall.Add(DoubtLasts).Unix()
+}
+
+// backdate keeps SureAt from passing a debt that stands. A roll call names only those who were lost since, so the last
+// one would take the debt for hearsay, and leave no mark. A peer goes by its own date, and by what three fellows say.
+// One with no past gets a mark in any case, and so believes any fellow.
+func (h *History) backdate(own *History, named Set, heard []Report) {
+	isOwed := func(s Set) bool { return covers(h.Owed, s) }
+	stands := func(of *History) bool {
+		return of.DoubtUntil != 0 && (len(of.Owed) == 0 || slices.ContainsFunc(of.Owed, isOwed))
+	}
+	if h.SureAt = h.partialSince(); stands(own) && (own.Rooted || !h.Rooted) {
+		h.SureAt = min(h.SureAt, own.partialSince())
+	}
+	var dates []int64
+	for i := range heard {
+		if r := &heard[i]; named.Has(r.From) && stands(&r.History) && (r.Rooted || !h.Rooted) {
+			dates = append(dates, r.partialSince())
+		}
+	}
+	if needed := max(ring.Quorum*btoi(h.Rooted), 1); len(dates) >= needed {
+		slices.Sort(dates)
+		h.SureAt = min(h.SureAt, dates[needed-1])
+	}
 }
 
 // Equal reports whether two histories say the same. Either's Waited then holds for both.

@@ -188,6 +188,7 @@ func (h *History) dateDebts(own History, named Set, group, heard []Report, wall 
 	if h.DoubtUntil == 0 || slices.ContainsFunc(open, isNew) {
 		h.doubt(wall, Patience)
 	}
+	h.backdate(&own, named, heard)
 }
 
 // anchors reports whether a history reaches back far enough to say which sets could have saved writes.

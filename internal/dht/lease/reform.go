@@ -28,6 +28,7 @@ func (s State) Reform(self Self, reports []Report, wall time.Time, stuck time.Du
 	s.force(group)
 	s.inherit(group)
 	s.doubt(wall, stuck)
+	s.backdate(&own.History, s.Named, group)
 	s.Gaps.Doubt = 0 // until it renews
 	s.countWaits(group)
 	s.bound()

@@ -113,10 +113,10 @@ func (s summarised) Ascend(from, to reconcile.Key, f func(reconcile.Item) bool) 
 //
 // A peer that comes back with an old copy has a whole range of records that we have moved and forgotten. Fetched again,
 // they would go round the holders faster than those drain them. With a whole lease from after the comparison began
-// we have had every saved one.
+// we have had every saved one. Under a loss that holds only of those after its date.
 func (k *handoverKeeper) drainedThrough(key shard.Key, began time.Time) (last shard.Key, drained bool) {
 	parent, last, drained := k.drainedBy(key)
-	return last, drained && k.mayPassBy(parent, began)
+	return last, drained && k.mayPassBy(parent, key, began)
 }
 
 // isDrained is drainedThrough for a verified entry, which may itself show that an emptied home is a true one.
@@ -125,14 +125,14 @@ func (k *handoverKeeper) isDrained(e *shard.Entry, began time.Time) bool {
 	if drained && showsHome(e) {
 		k.sites.with(e.Shard.Home, func(one *site) { one.isHome = true })
 	}
-	return drained && parent == e.Shard && k.mayPassBy(parent, began)
+	return drained && parent == e.Shard && k.mayPassBy(parent, e.Key(), began)
 }
 
 // mayPassBy waits for the next renewal. If that needs the partner, its records may have been saved since the last.
-func (k *handoverKeeper) mayPassBy(parent shard.Shard, began time.Time) bool {
+func (k *handoverKeeper) mayPassBy(parent shard.Shard, from shard.Key, began time.Time) bool {
 	for k.ownsPosition(parent) {
 		role, since := k.r.RoleAt(parent.Position()), time.Since(began)
-		if whole := role.Current && !role.Partial; !whole || role.Age < since {
+		if whole := role.lacksNoneFrom(from, parent); !whole || role.Age < since {
 			return whole
 		}
 		if since > beat+2*restFor || !async.Sleep(k.r.ctx, restFor/2) {
@@ -142,9 +142,15 @@ func (k *handoverKeeper) mayPassBy(parent shard.Shard, began time.Time) bool {
 	return false
 }
 
+// lacksNoneFrom reports whether the role has had every saved record of a shard from a key on.
+func (role Role) lacksNoneFrom(key shard.Key, in shard.Shard) bool {
+	_, id := shard.SplitKey(key[:])
+	return role.Copy.IsWhole() || in.Content() == shard.Posts && role.Copy.IsWholeFrom(id.Time())
+}
+
 func (k *handoverKeeper) drainedBy(key shard.Key) (parent shard.Shard, last shard.Key, drained bool) {
 	at, id := shard.SplitKey(key[:])
-	if role := k.r.RoleAt(at); !role.Current || role.Partial || id.Compare(shard.Top()) > 0 {
+	if k.r.RoleAt(at).Copy.Waits() || id.Compare(shard.Top()) > 0 {
 		return parent, key, false
 	}
 	_ = k.r.Store.View(func(tx store.Reader) error { // a store that has failed keeps no copy either

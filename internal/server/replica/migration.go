@@ -192,7 +192,6 @@ func (r *Replica) hasOldPostsOf(arc ring.Arc) bool {
 		copied = copied.minus(*inherited...)
 	}
 	return !slices.ContainsFunc(r.table.Load().stretches, func(s stretch) bool {
-		role := r.RoleAt(s.Hi)
-		return copied.overlaps(s.span) && (role.Partial || role.Gap.Kind > wire.GapAccepted)
+		return copied.overlaps(s.span) && !r.RoleAt(s.Hi).Copy.IsWholeOrAccepted()
 	})
 }

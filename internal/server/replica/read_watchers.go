@@ -144,10 +144,7 @@ func (r *Replica) serveWatch(ctx context.Context, from peerid.Peer, request wire
 	if err != nil {
 		return wire.Watching{}, err
 	}
-	isHeld := func(at ring.Position) bool {
-		role := r.RoleAt(at)
-		return role.Current && !role.Partial
-	}
+	isHeld := func(at ring.Position) bool { return !r.RoleAt(at).Copy.Waits() }
 	now := r.Clock.Elapsed()
 	w, state := r.watchers.keep(from, request, matcher, isHeld, now)
 	reply := wire.Watching{State: state, Tipless: w.tips == 0 && now < w.refillAt}

@@ -73,39 +73,16 @@ func (l *leasing) seekLost(s *stretch, stands standing.Report) {
 	}
 }
 
-// gap returns what a stretch may lack, as far as its own history shows.
-func (s *stretch) gap() (gap wire.Gap) {
-	if s.Loss.Stands() {
-		gap = wire.Gap{Until: s.Loss.Until, Kind: wire.GapLost}
+// gapIn returns the gap that a shard's pages name, unless that is a loss from before all of its posts.
+func (role Role) gapIn(s shard.Shard) wire.Gap {
+	gap := role.Copy.Gap()
+	if gap.Kind != wire.NoGap {
+		gap.Until = max(gap.Until, role.grownTo)
 	}
-	switch until := s.GapUntil(); {
-	case s.Partial() && until == 0:
+	if !role.Copy.Waits() && s.IsLane() && s.Range.Start > posting.OrderAt(time.Unix(gap.Until+1, 0)) {
 		return wire.Gap{}
-	case s.Partial():
-		return wire.Gap{Until: max(gap.Until, until), Kind: wire.GapUnreachable}
-	case s.Loss.State == lease.Accepted:
-		gap.Kind = wire.GapAccepted
 	}
 	return gap
-}
-
-// mayLack reports whether the role has a doubt or a loss.
-func (role Role) mayLack() bool { return role.Partial || role.Gap.Kind != wire.NoGap }
-
-// gapIn returns the gap that a shard's pages name.
-func (role Role) gapIn(s shard.Shard) wire.Gap {
-	if role.Gap.Kind != wire.NoGap {
-		role.Gap.Until = max(role.Gap.Until, role.grownTo)
-	}
-	return role.ownGapIn(s)
-}
-
-// ownGapIn returns the gap in what this network has saved, unless that is a loss from before all of a shard's posts.
-func (role Role) ownGapIn(s shard.Shard) wire.Gap {
-	if !role.Partial && s.IsLane() && s.Range.Start > posting.OrderAt(time.Unix(role.Gap.Until+1, 0)) {
-		return wire.Gap{}
-	}
-	return role.Gap
 }
 
 // lostUntil returns the date of the latest loss that nobody has accepted, where the peer is a replica.

@@ -17,8 +17,8 @@ func TestAStoredFlagBecomesAMarkThatOutlastsRestarts(t *testing.T) {
 		t.Fatal(err)
 	}
 	s := &loaded.stretches[0]
-	if !s.Partial() || s.gap() != (wire.Gap{}) {
-		t.Fatalf("a stored doubt is %v, with the gap %+v", &s.History, s.gap())
+	if !s.Partial() || wire.CompletenessOf(&s.History) != (wire.Completeness{}) {
+		t.Fatalf("a stored doubt is %v, and %+v", &s.History, wire.CompletenessOf(&s.History))
 	}
 	s.State = s.GiveUp(lease.Roll{Present: []lease.Present{{}}, Place: network.Rules{}.Position}, wall, lease.Lost)
 	if err := loaded.save(st, 1); err != nil {
@@ -27,7 +27,7 @@ func TestAStoredFlagBecomesAMarkThatOutlastsRestarts(t *testing.T) {
 	if loaded, _, err = loadTable(st, 0); err != nil {
 		t.Fatal(err)
 	}
-	if gap := loaded.stretches[0].gap(); gap.Kind != wire.GapLost || gap.Until < wall.Unix() {
+	if gap := wire.CompletenessOf(&loaded.stretches[0].History).Gap(); gap.Kind != wire.GapLost || gap.Until < wall.Unix() {
 		t.Errorf("after its day and a restart, the gap is %+v", gap)
 	}
 }

@@ -158,7 +158,7 @@ func (r *Replica) serveBring(ctx context.Context, from peerid.Peer, request wire
 	brought.Done = brought.Done && len(spans{key.span}.minus(t.spans()...)) == 0
 	brought.Partial = slices.ContainsFunc(t.stretches, func(s stretch) bool {
 		_, hit := overlap(s.span, key.span)
-		return hit && r.RoleAt(s.Hi).Partial
+		return hit && r.RoleAt(s.Hi).Copy.Waits()
 	})
 	return reply(role, request.Named, true, brought), nil
 }

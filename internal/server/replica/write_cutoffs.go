@@ -67,7 +67,7 @@ func (g *gate) holdBack(ctx context.Context, e *shard.Entry, w *wire.Write) (ref
 	}
 	post, role, compelled := e.Record, g.r.RoleAt(e.Shard.Position()), summons.Compelled(ctx) != nil
 	asked := &wire.Admit{Unheard: w.Unheard}
-	cutoff, whole := cutoffAmong(g.storedCutoffs(post), post, asked), !role.Partial || compelled
+	cutoff, whole := cutoffAmong(g.storedCutoffs(post), post, asked), !role.Copy.Waits() || compelled
 	// A purge waits long enough to list a recent post. For an older one, recalls that may be lacking are read.
 	if cutoff == nil && !compelled && !g.r.recent(post.ID) && (!e.Shard.IsHome() || !role.Reads) {
 		if g.checkAdmission(ctx, *e, &w.Pass) != nil { // or anyone could set it reading

@@ -24,8 +24,7 @@ func (r *Replica) doubtsFinish(e *shard.Entry) bool {
 		!e.IsAtAuthor() || e.Shard.Content() != shard.Posts {
 		return false
 	}
-	role := r.RoleAt(e.Shard.Position())
-	return (role.Current && !role.mayLack() || r.holds(e.Key())) && !r.knowsTermsOf(e)
+	return (r.RoleAt(e.Shard.Position()).Copy.IsWhole() || r.holds(e.Key())) && !r.knowsTermsOf(e)
 }
 
 func (r *Replica) isAuthorsFinish(claim []byte, tombstone *posting.Record) bool {

@@ -179,7 +179,7 @@ func (g *gate) isLentBy(ctx context.Context, lender peerid.Peer, l *loan) bool {
 
 func (g *gate) hasLapsedUnused(slot authorsSlot, role Role) bool {
 	ended := slot.Period < wire.PeriodAt(g.r.Clock.Now(), g.r.Rules.Period)
-	if !ended || !role.Writes || role.Partial || slot.Number >= g.ration(slot.author, slot.Period, role) {
+	if !ended || !role.Writes || role.Copy.Waits() || slot.Number >= g.ration(slot.author, slot.Period, role) {
 		return false
 	}
 	claimed := false

@@ -14,7 +14,8 @@ func (g *gate) ration(author posting.Key, period uint64, role Role) uint32 {
 	if s == nil {
 		return 0
 	}
-	resumed := role.Partial && wire.PeriodAt(s.resumed, g.r.Rules.Period) >= period
+	began := wire.PeriodEnd(period, g.r.Rules.Period).Add(-g.r.Rules.Period)
+	resumed := !role.Copy.IsWholeFrom(began) && wire.PeriodAt(s.resumed, g.r.Rules.Period) >= period
 	if resumed && !g.r.anyBanned(s.Owed, ring.Quorum) {
 		return 0
 	}
