@@ -20,6 +20,9 @@ const (
 // wall clock counts too. If that was only set forward, a page or an outline is dropped early.
 func Age(t time.Time) time.Duration { return max(time.Since(t), time.Since(t.Round(0))) }
 
+// IsFresh reports whether what was complete as of some time may still be given as a whole answer.
+func IsFresh(asOf time.Time) bool { return Age(asOf) < MaxAge }
+
 // BeforeAnyFrom returns a time at which no post with an ID of at least floor can have been saved.
 // The network's clock shows networkNow at now.
 func BeforeAnyFrom(floor posting.ID, now, networkNow time.Time) time.Time {

@@ -34,8 +34,8 @@ func (a *Account) rereadLists(publishers keySet) {
 		}
 		l.began[publisher] = time.Now()
 		a.chores.TryGo(func() {
-			if keys, err := a.readList(a.ctx, setName{publisher, api.MuteListLabel}); err == nil {
-				a.renewList(publisher, keys)
+			if list, err := a.readList(a.ctx, setName{publisher, api.MuteListLabel}); err == nil {
+				a.renewList(publisher, list.Keys)
 			}
 		})
 	}
@@ -59,7 +59,8 @@ func (a *Account) followMutes(ctx context.Context, as, hexKey string, follow boo
 	}
 	var keys keySet
 	if follow {
-		if keys, err = a.readList(ctx, setName{publisher, api.MuteListLabel}); err != nil {
+		read, err := a.readList(ctx, setName{publisher, api.MuteListLabel})
+		if keys = read.Keys; err != nil {
 			return list, err
 		} else if len(keys) == 0 {
 			a.renewList(publisher, nil)

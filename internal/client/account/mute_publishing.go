@@ -10,6 +10,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/client/follows"
 	"github.com/murmur-search/murmur/internal/client/publish"
 	"github.com/murmur-search/murmur/internal/data/keyset"
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -233,7 +234,7 @@ func (a *Account) plan(ctx context.Context, c *listChange) (api.MuteListReceipt,
 		return api.MuteListReceipt{}, err
 	}
 	if c.label == api.FollowsLabel {
-		a.follows.Set(c.owner, keysIn(set))
+		a.follows.Set(c.owner, follows.Copy{Keys: keysIn(set), AsOf: c.asOf})
 	}
 	step, err := c.Next(set)
 	receipt.Listed, receipt.Writes = c.Size(set), c.writesOf(step)

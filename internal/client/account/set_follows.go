@@ -64,8 +64,8 @@ func (a *Account) Follows(ctx context.Context, as string) (api.Follows, error) {
 	if err != nil {
 		return api.Follows{}, err
 	}
-	keys, sure := a.follows.Of(owner, follows.Current).Wait(ctx)
-	if !sure {
+	keys, err := a.follows.Get(ctx, owner)
+	if err != nil {
 		return api.Follows{}, api.ErrSetUnread
 	}
 	return api.Follows{Keys: keySet(keys).inHex()}, nil
@@ -77,21 +77,21 @@ func (a *Account) uploadBacklog() time.Duration {
 }
 
 // readFollows adds this peer's pending and recent writes to a list that is changed here.
-func (a *Account) readFollows(ctx context.Context, owner posting.Key) ([]posting.Key, error) {
+func (a *Account) readFollows(ctx context.Context, owner posting.Key) (follows.Copy, error) {
 	own := ownSet{setName: setName{owner, api.FollowsLabel}}
 	if _, here := a.keyring.byKey(owner); !here && a.listChanges.of(own.setName) == nil {
 		return a.readList(ctx, own.setName)
 	}
 	done, err := a.takeListTurn(ctx, own.setName)
 	if err != nil {
-		return nil, err
+		return follows.Copy{}, err
 	}
 	defer done()
 	if last := a.listChanges.of(own.setName); last != nil {
 		own.written = last.written
 	}
 	set, _, err := a.view(ctx, &own)
-	return keysIn(set), err
+	return follows.Copy{Keys: keysIn(set), AsOf: own.asOf}, err
 }
 
 func keysIn(set keyset.Set) keySet { return slices.SortedFunc(maps.Keys(set.Keys()), compareKeys) }

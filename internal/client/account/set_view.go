@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/client/follows"
 	"github.com/murmur-search/murmur/internal/client/search"
 	"github.com/murmur-search/murmur/internal/data/keyset"
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -33,6 +34,8 @@ type ownSet struct {
 	setName
 	// read has the network's records by ID, as of the current change's last read. It is nil before the first.
 	read map[string]keyset.Record
+	// asOf is the time up to which that read was complete.
+	asOf time.Time
 	// written are this peer's writes that a read may still lack.
 	written map[posting.ID]*ownWrite
 }
@@ -51,10 +54,24 @@ func (a *Account) searchSet(ctx context.Context, request api.Request) (api.Answe
 	return a.reader.Posts(ctx, request, search.Me{Hides: a.Hides(request)})
 }
 
+// readSet also returns the time as of which all of its pages were complete.
+func (a *Account) readSet(ctx context.Context, name setName, enough int) (_ keyset.Set, asOf time.Time, _ error) {
+	asOf = time.Now()
+	dating := func(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
+		page, err := a.reader.DatedPosts(ctx, request, search.Me{Hides: a.Hides(request)})
+		if !page.AsOf.IsZero() && page.AsOf.Before(asOf) {
+			asOf = page.AsOf
+		}
+		return page.Answer, err
+	}
+	set, err := api.ReadSet(ctx, dating, name.owner.String(), name.label, enough)
+	return set, asOf, err
+}
+
 // readList has room for a list whose keys are all in two records, as while it changes.
-func (a *Account) readList(ctx context.Context, name setName) (keySet, error) {
-	set, err := api.ReadSet(ctx, a.searchSet, name.owner.String(), name.label, 2*name.maxKeys()+1)
-	return keysIn(set), err
+func (a *Account) readList(ctx context.Context, name setName) (follows.Copy, error) {
+	set, asOf, err := a.readSet(ctx, name, 2*name.maxKeys()+1)
+	return follows.Copy{Keys: keysIn(set), AsOf: asOf}, err
 }
 
 // view returns the set with this peer's pending writes applied, and whether it has any. If the network is lost in the
@@ -97,11 +114,11 @@ func (a *Account) view(ctx context.Context, s *ownSet) (_ keyset.Set, pending bo
 // refresh reads the set, and forgets the writes that the read must reflect.
 func (a *Account) refresh(ctx context.Context, s *ownSet, outbox []api.PendingWrite) error {
 	began := time.Now()
-	set, err := api.ReadSet(ctx, a.searchSet, s.owner.String(), s.label, math.MaxInt)
+	set, asOf, err := a.readSet(ctx, s.setName, math.MaxInt)
 	if err != nil {
 		return err
 	}
-	s.read = map[string]keyset.Record{}
+	s.read, s.asOf = map[string]keyset.Record{}, asOf
 	for _, r := range set {
 		if !a.isPurged(s.owner, r.ID) {
 			s.read[r.ID] = r

@@ -1,4 +1,5 @@
-// Package follows keeps recent copies of public lists of follows, so that searches need not read them each time.
+// Package follows keeps recent copies of public lists of keys, so that searches need not read them each time.
+// Those are the lists of follows, and the lists of mutes that are followed.
 package follows
 
 import (
@@ -12,177 +13,162 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/hot"
 )
 
 const (
-	// Current is the age up to which a copy counts as the list itself.
-	Current = 5 * time.Second
-	// agePerFollow makes a large circle's copies last longer, so that renewing any circle takes the same upload.
-	agePerFollow = 2 * time.Second
-	// readPatience includes the wait for a place, and so bounds the queue.
-	readPatience = 30 * time.Second
-	// circleReads bounds the reads of other people's lists that are under way.
-	circleReads = 32
+	// failureLasts is how long after its beginning a read that has failed answers for the next.
+	failureLasts = 5 * time.Second
 	// maxCopies has room for several of the largest circles.
 	maxCopies = 4096
 )
 
-// Read returns whom a key follows.
-type Read func(context.Context, posting.Key) ([]posting.Key, error)
+// Copy is a list with every change that was saved before AsOf. That is zero if it has never been read.
+type Copy struct {
+	Keys []posting.Key
+	AsOf time.Time
+}
 
-// Lists holds the copies of one peer.
+// Read returns a key's list.
+type Read func(context.Context, posting.Key) (Copy, error)
+
+// Lists holds one peer's copies of one kind of list.
 type Lists struct {
+	// Renewed, if set before any other call, is called after each read that has succeeded.
+	Renewed func(owner posting.Key)
+
 	ctx     context.Context
 	chores  *async.Group
 	read    Read
 	backlog func() time.Duration
 	places  *semaphore.Weighted
 
-	mu     sync.Mutex
-	copies *simplelru.LRU[posting.Key, *Copy]
+	// mu also guards the fields of each list.
+	mu    sync.Mutex
+	lists *simplelru.LRU[posting.Key, *list]
+}
+
+// list is the newest copy of one, and its latest read, if any.
+type list struct {
+	newest Copy
+	latest *reading
+}
+
+type reading struct {
+	began time.Time
+	// got and err are set before done is closed.
+	done chan struct{}
+	got  Copy
+	err  error
+}
+
+// stands reports whether it is under way, or has just failed. No other begins then, so none overtakes it.
+func (r *reading) stands() bool {
+	return r != nil && (!async.Ready(r.done) || r.err != nil && hot.Age(r.began) < failureLasts)
 }
 
 // New returns lists that are read as chores, until ctx ends. backlog is how long the peer's upload is spoken for.
 func New(ctx context.Context, chores *async.Group, read Read, backlog func() time.Duration) *Lists {
-	copies, _ := simplelru.NewLRU[posting.Key, *Copy](maxCopies, nil) // fails only for a size below 1
+	lists, _ := simplelru.NewLRU[posting.Key, *list](maxCopies, nil) // fails only for a size below 1
 	places := semaphore.NewWeighted(circleReads)
-	return &Lists{ctx: ctx, chores: chores, read: read, backlog: backlog, places: places, copies: copies}
+	return &Lists{ctx: ctx, chores: chores, read: read, backlog: backlog, places: places, lists: lists}
 }
 
-// Copy is one read of a list, which may be under way.
-type Copy struct {
-	began time.Time
-	// earlier stands in until the read has ended, and if it fails.
-	earlier state
-	done    chan struct{}
-	// keys and sure are set before done is closed.
-	keys []posting.Key
-	sure bool
-}
-
-type state struct {
-	keys  []posting.Key
-	known bool
-}
-
-func (c *Copy) now() state {
-	if async.Ready(c.done) && c.sure {
-		return state{c.keys, true}
-	}
-	return c.earlier
-}
-
-// Last returns at once the newest keys that have been read, and whether any read has succeeded.
-func (c *Copy) Last() (keys []posting.Key, known bool) {
-	s := c.now()
-	return s.keys, s.known
-}
-
-// Wait returns the keys, or else the last ones and false if the read fails or ctx ends.
-func (c *Copy) Wait(ctx context.Context) (keys []posting.Key, sure bool) {
-	async.Receive(ctx, c.done)
-	sure = async.Ready(c.done) && c.sure
-	return c.now().keys, sure
-}
-
-// Of returns the copy of a viewer's own list, and starts a new read if that is older than maxAge.
-func (l *Lists) Of(owner posting.Key, maxAge time.Duration) *Copy {
-	c, _ := l.of(owner, maxAge, l.read)
-	return c
-}
-
-func (l *Lists) of(owner posting.Key, maxAge time.Duration, read Read) (_ *Copy, isNew bool) {
-	if owner == (posting.Key{}) { // an identity that is yet to be made
-		return finished(nil), false
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	c := &Copy{began: time.Now(), done: make(chan struct{})}
-	if last, ok := l.copies.Get(owner); ok {
-		if async.Ready(last.done) && !last.sure {
-			maxAge = min(maxAge, Current)
-		}
-		if time.Since(last.began) < maxAge {
-			return last, false
-		}
-		c.earlier = last.now()
-	}
-	l.copies.Add(owner, c)
-	fill := func() {
-		defer close(c.done)
-		ctx, cancel := context.WithTimeout(l.ctx, readPatience)
-		defer cancel()
-		keys, err := read(ctx, owner)
-		c.keys, c.sure = keys, err == nil
-	}
-	if !l.chores.TryGo(fill) {
-		close(c.done)
-	}
-	return c, true
-}
-
-// readInTurn reads a circle's list with the upload that searches leave over.
-func (l *Lists) readInTurn(ctx context.Context, owner posting.Key) ([]posting.Key, error) {
-	if err := l.places.Acquire(ctx, 1); err != nil {
+// Get returns a list that is as current as a search. It fails if that cannot be read before ctx ends.
+func (l *Lists) Get(ctx context.Context, owner posting.Key) ([]posting.Key, error) {
+	c, err := l.await(ctx, owner, hot.MaxAge, l.read)
+	if err != nil {
 		return nil, err
 	}
-	defer l.places.Release(1)
-	for wait := l.backlog(); wait > 0; wait = l.backlog() {
-		if !async.Sleep(ctx, wait) {
-			return nil, ctx.Err()
-		}
-	}
-	return l.read(context.WithValue(ctx, circleKey{}, true), owner)
+	return c.Keys, nil
 }
 
-type circleKey struct{}
-
-// IsForCircle reports whether a read is of one list among a circle's, and not of the viewer's own.
-func IsForCircle(ctx context.Context) bool { return ctx.Value(circleKey{}) != nil }
-
-func finished(keys []posting.Key) *Copy {
-	c := &Copy{began: time.Now(), done: make(chan struct{}), keys: keys, sure: true}
-	close(c.done)
-	return c
+// Renew begins a read if the newest copy is older than maxAge, and returns that copy at once.
+func (l *Lists) Renew(owner posting.Key, maxAge time.Duration) Copy {
+	newest, _, _ := l.renew(owner, maxAge, l.read)
+	return newest
 }
 
-// Set replaces the copy of a list that has just been read.
-func (l *Lists) Set(owner posting.Key, keys []posting.Key) {
+// Newest returns a copy of any age.
+func (l *Lists) Newest(owner posting.Key) Copy {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.copies.Add(owner, finished(keys))
+	if kept, ok := l.lists.Peek(owner); ok {
+		return kept.newest
+	}
+	return Copy{}
+}
+
+// await returns a copy that is within maxAge of the call, or else the newest and an error.
+func (l *Lists) await(ctx context.Context, owner posting.Key, maxAge time.Duration, read Read) (Copy, error) {
+	for asked := time.Now(); ; {
+		newest, r, isNew := l.renew(owner, maxAge+hot.Age(asked), read)
+		if r == nil {
+			return newest, nil
+		}
+		if isNew {
+			api.CountAuthorRead(ctx)
+		}
+		switch async.Await(ctx, r.done); {
+		case !async.Ready(r.done):
+			return newest, ctx.Err()
+		case r.err != nil:
+			return newest, r.err
+		case isNew:
+			return r.got, nil
+		}
+	}
+}
+
+// renew is the one judge of a copy's age. It also returns the read that is to replace one that is too old.
+func (l *Lists) renew(owner posting.Key, maxAge time.Duration, read Read) (newest Copy, _ *reading, isNew bool) {
+	if owner == (posting.Key{}) { // an identity that is yet to be made
+		return Copy{AsOf: time.Now()}, nil, false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	kept, ok := l.lists.Get(owner)
+	switch {
+	case !ok:
+		kept = &list{}
+		l.lists.Add(owner, kept)
+	case hot.Age(kept.newest.AsOf) < maxAge:
+		return kept.newest, nil, false
+	case kept.latest.stands():
+		return kept.newest, kept.latest, false
+	}
+	r := &reading{began: time.Now(), done: make(chan struct{})}
+	if kept.latest = r; !l.chores.TryGo(func() { l.fill(owner, kept, r, read) }) {
+		r.err = api.ErrStopped
+		close(r.done)
+	}
+	return kept.newest, r, true
+}
+
+// fill makes a read. If the list has since been set or forgotten, that changes nothing.
+func (l *Lists) fill(owner posting.Key, kept *list, r *reading, read Read) {
+	r.got, r.err = read(l.ctx, owner)
+	l.mu.Lock()
+	if r.err == nil && !r.got.AsOf.Before(kept.newest.AsOf) {
+		kept.newest = r.got
+	}
+	close(r.done)
+	l.mu.Unlock()
+	if r.err == nil && l.Renewed != nil {
+		l.Renewed(owner)
+	}
+}
+
+// Set replaces the copy of a list that this peer is changing.
+func (l *Lists) Set(owner posting.Key, c Copy) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lists.Add(owner, &list{newest: c})
 }
 
 // Forget drops the copy of a list that may have changed.
 func (l *Lists) Forget(owner posting.Key) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.copies.Remove(owner)
-}
-
-// Followers counts, for each of some keys, the members of a circle who follow it. It is not whole if ctx ends
-// before it has a copy of every list. The reads go on then, for the next call.
-func (l *Lists) Followers(ctx context.Context, circle, keys []posting.Key) (counts map[posting.Key]int, whole bool) {
-	copies, maxAge := make([]*Copy, len(circle)), max(Current, time.Duration(len(circle))*agePerFollow)
-	for i, member := range circle {
-		var isNew bool
-		if copies[i], isNew = l.of(member, maxAge, l.readInTurn); isNew {
-			api.CountAuthorRead(ctx)
-		}
-	}
-	counts, whole = map[posting.Key]int{}, true
-	for _, key := range keys {
-		counts[key] = 0
-	}
-	for _, c := range copies {
-		c.Wait(ctx)
-		followed, known := c.Last()
-		whole = whole && known
-		for _, key := range followed {
-			if _, wanted := counts[key]; wanted {
-				counts[key]++
-			}
-		}
-	}
-	return counts, whole
+	l.lists.Remove(owner)
 }

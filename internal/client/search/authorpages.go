@@ -15,11 +15,12 @@ import (
 // authorPagesKept has room for a few of the largest searches.
 const authorPagesKept = 4 * followedKept
 
-// authorPage is all that a query matches by one author, from high down to its floor, as of a time.
+// authorPage is all that a query matches by one author, from high down to its floor.
 type authorPage struct {
 	finding
 	high posting.ID
-	at   time.Time
+	// began is when its first read did.
+	began time.Time
 }
 
 type pagingKey struct{}
@@ -43,11 +44,11 @@ func (r *Reader) keepingPages(author posting.Key, query string, isFeed bool, fin
 		name := query + string(author[:])
 		kept, ok := r.authorPages.Get(name)
 		written, _ := r.written.Peek(author)
-		ok = ok && hot.Age(kept.at) < hot.MaxAge && kept.at.After(written)
+		ok = ok && hot.IsFresh(kept.asOf) && kept.began.After(written)
 		if ok && isLater && q.high.Compare(kept.high) <= 0 && q.high.Compare(kept.floor) >= 0 {
 			return kept.within(q)
 		}
-		read := authorPage{high: q.high, at: time.Now()}
+		read := authorPage{high: q.high, began: time.Now()}
 		onward := q
 		if isFeed { // reading past the page's end takes no further request, and spares the next page one
 			onward.low, onward.enough = posting.ID{}, nil
@@ -55,7 +56,7 @@ func (r *Reader) keepingPages(author posting.Key, query string, isFeed bool, fin
 		read.finding = find(ctx, onward)
 		f := read.within(q)
 		if below, _ := kept.floor.Previous(); ok && below == q.high {
-			read.finding, read.high, read.at = kept.followedBy(read.finding), kept.high, kept.at
+			read.finding, read.high, read.began = kept.followedBy(read.finding), kept.high, kept.began
 		}
 		if read.whole() && !read.partial() {
 			r.authorPages.Add(name, read)

@@ -106,7 +106,7 @@ func firstWhileCheap(first finder, shards int, second finder) finder {
 func (r *Reader) oneAuthor(query *text.Query, muted func(posting.Key) bool) finder {
 	return func(ctx context.Context, q quest) finding {
 		matcher, home := shard.MatchQuery(query), shard.From(*query.From, shard.Posts)
-		f, covered := finding{floor: q.low, progressed: true, finished: true}, (*coverage)(nil)
+		f, covered := nothing(q), (*coverage)(nil)
 		isAnothers := q.only != nil
 		q.only = without(q.only, func(id posting.ID) bool { return !id.By(*query.From) })
 		isAnothers = isAnothers && len(q.only) == 0

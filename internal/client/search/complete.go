@@ -12,6 +12,7 @@ import (
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/client/vocabulary"
 	"github.com/murmur-search/murmur/internal/data/text"
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
 )
 
@@ -124,7 +125,7 @@ func (r *Reader) beginPrefetch(ctx context.Context, request api.Request, me Me) 
 	f := &r.prefetches
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.all = slices.DeleteFunc(f.all, func(p *prefetch) bool { return time.Since(p.began) > prefetchLasts })
+	f.all = slices.DeleteFunc(f.all, func(p *prefetch) bool { return hot.Age(p.began) > prefetchLasts })
 	isBegun := slices.ContainsFunc(f.all, func(p *prefetch) bool { return p.request == request })
 	out := quorum.Count(f.all, func(p *prefetch) bool { return !async.Ready(p.done) })
 	if !isBegun && out < prefetchesAtOnce && ctx.Err() == nil && !r.inTrouble() && r.workers.Enter() {

@@ -2,6 +2,7 @@ package search
 
 import (
 	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -50,6 +51,8 @@ type finding struct {
 	// Without it, floor is the quest's low, and the results are whatever arrived.
 	floor                          posting.ID
 	progressed, finished, doubtful bool
+	// asOf is the time before which the changes that it vouches for were saved.
+	asOf time.Time
 	// deleted are the IDs of the tombstones that were met.
 	deleted []posting.ID
 	// revised are the retractions that were met, and the edits that are no results.
@@ -69,10 +72,15 @@ func (f finding) partial() bool {
 	return !f.whole() || slices.ContainsFunc(f.shards, func(s api.ShardAnswer) bool { return s.State == api.Missing })
 }
 
+// nothing is the finding of a quest that can have no result.
+func nothing(q quest) finding {
+	return finding{floor: q.low, progressed: true, finished: true, asOf: time.Now()}
+}
+
 // findingOf is what a scan found for a quest. Its own bounds may have been narrower.
 func findingOf(p *pool, c coverage, q quest) finding {
 	f := finding{floor: q.low, progressed: c.progressed, finished: c.finished, doubtful: c.doubtful, relayed: c.relayed}
-	f.relayCount = c.relayCount
+	f.relayCount, f.asOf = c.relayCount, c.asOf
 	if c.progressed && c.floor != p.low {
 		f.floor = c.floor
 	}
@@ -140,6 +148,7 @@ func (f finding) followedBy(rest finding) finding {
 	if rest.progressed {
 		f.results, f.floor, f.doubtful = slices.Concat(f.results, rest.results), rest.floor, f.doubtful || rest.doubtful
 		f.deleted, f.revised = slices.Concat(f.deleted, rest.deleted), slices.Concat(f.revised, rest.revised)
+		f.asOf = earlier(f.asOf, rest.asOf)
 	}
 	return f
 }
@@ -147,11 +156,11 @@ func (f finding) followedBy(rest finding) finding {
 // unite merges the findings of several parts of a quest. It reaches only as far as the shortest, so that the next
 // page misses nothing of that one. If one got nowhere it vouches for nothing, and has whatever arrived.
 func unite(parts []finding, q quest) finding {
-	all, stalled := finding{floor: q.low}, false
+	all, stalled := finding{floor: q.low, asOf: time.Now()}, false
 	for _, f := range parts {
 		all.floor, all.progressed, stalled = higher(all.floor, f.floor), all.progressed || f.progressed, stalled || !f.progressed
 		all.doubtful, all.relayed = all.doubtful || f.doubtful, all.relayed || f.relayed
-		all.relayCount = max(all.relayCount, f.relayCount)
+		all.relayCount, all.asOf = max(all.relayCount, f.relayCount), earlier(all.asOf, f.asOf)
 		all.deleted, all.shards = append(all.deleted, f.deleted...), append(all.shards, f.shards...)
 		all.revised = append(all.revised, f.revised...)
 	}

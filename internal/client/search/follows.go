@@ -2,12 +2,10 @@ package search
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/client/follows"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/data/text"
@@ -16,18 +14,22 @@ import (
 const (
 	// following is the entry for from:following among the bearers of usernames. No username is empty.
 	following = ""
-	// idleAge is that at which a copy of the viewer's follows is read again, by a search that does not wait for it.
-	idleAge = time.Minute
-	anyAge  = time.Duration(math.MaxInt64)
+	// idleAge is that at which a copy of the viewer's follows is read again, by a resting stream. It is to show a change within a minute.
+	idleAge = time.Minute - pageEvery - Deadline
 )
 
-// follows returns the viewer's list. An identity that is not known follows nobody, and has the error.
-func (me Me) follows(maxAge time.Duration) (*follows.Copy, error) {
+// keyIfAny returns the zero key for an identity that is not known, which follows nobody.
+func (me Me) keyIfAny() posting.Key {
 	key, err := me.Key()
 	if err != nil {
-		key = posting.Key{}
+		return posting.Key{}
 	}
-	return me.Lists.Of(key, maxAge), err
+	return key
+}
+
+// unreadFollows accounts for a list that could not be read.
+func unreadFollows(owner posting.Key) api.ShardAnswer {
+	return shardAnswer(shard.From(owner, shard.Posts), coverage{})
 }
 
 // readsFollows reports whether a query is for a list of follows. Other searches wait for those, so they are not paced.
@@ -42,18 +44,16 @@ func hasFollowing(a text.Alternative) bool {
 // addFollowing gives bearers the viewer's follows, if a search needs them. A list that cannot be read has no entry,
 // as a name has none, and its shard is then missing.
 func addFollowing(ctx context.Context, bearers map[string][]posting.Key, me Me, p *plan) error {
-	list, err := me.follows(follows.Current)
+	viewer, err := me.Key()
 	if err != nil {
 		return err
 	}
-	keys, sure := list.Wait(ctx)
-	if sure {
+	if keys, err := me.Lists.Get(ctx, viewer); err == nil {
 		bearers[following] = keys
-		return nil
+	} else {
+		p.names, p.sure = append(p.names, unreadFollows(viewer)), false
 	}
-	key, err := me.Key()
-	p.names, p.sure = append(p.names, shardAnswer(shard.From(key, shard.Posts), coverage{})), false
-	return err
+	return nil
 }
 
 // hasCopies reports whether a username has too many bearers to search among.
@@ -71,8 +71,7 @@ func changesOfFollows(search text.Search, me Me) func() bool {
 	}
 	var last []posting.Key
 	return func() bool {
-		list, _ := me.follows(idleAge) // the next plan reports the error
-		keys, _ := list.Last()
+		keys := me.Lists.Renew(me.keyIfAny(), idleAge).Keys // the next plan reports an identity that is not known
 		changed := !slices.Equal(keys, last)
 		last = keys
 		return changed

@@ -6,12 +6,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/client/follows"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/hot"
 )
 
 // Keys are cheap, so only the viewer's own circle tells a person from their copies: those whom the viewer follows
@@ -40,20 +41,19 @@ func (a closeness) compare(b closeness) int {
 func (s *peopleSearch) weighNamesakes(
 	ctx context.Context, lists []shard.List, first []*stretch, listed map[posting.ID]*posting.Record,
 ) {
-	deadline := s.began.Add(shallowDeadline - circleMargin)
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	areNamesakes := hasNamesakes(slices.Collect(maps.Values(listed)))
-	circle := s.circle(ctx, areNamesakes)
+	if len(listed)+len(s.remembered) == 0 {
+		return
+	}
+	circle := s.circle()
 	for _, key := range circle {
 		s.closeness[key] = closeness{true, s.closeness[key].followedBy}
 	}
-	if !areNamesakes || len(circle) == 0 {
+	if len(circle) == 0 || !hasNamesakes(slices.Collect(maps.Values(listed))) {
 		return
 	}
-	over, stop := context.WithCancel(ctx)
-	stop()
-	s.me.Lists.Followers(over, circle, nil) // starts their reads beside those of the namesakes
+	ctx, cancel := context.WithDeadline(ctx, s.began.Add(shallowDeadline-circleMargin))
+	defer cancel()
+	s.me.Lists.RenewCircle(ctx, circle) // beside the reads of the namesakes
 	all := maps.Clone(listed)
 	for i, got := range first {
 		s.partial = !s.readNamesakes(ctx, lists[i], *got, all) || s.partial
@@ -71,21 +71,17 @@ func (s *peopleSearch) weighNamesakes(
 	}
 }
 
-// circle returns whom the viewer follows. One who is known to follow nobody never waits for it.
-func (s *peopleSearch) circle(ctx context.Context, needed bool) []posting.Key {
-	list, _ := s.me.follows(anyAge) // a search for people needs no identity
-	keys, known := list.Last()
-	switch {
-	case !needed:
+// beginCircle has the viewer's follows read beside the names. A search for people needs no identity.
+func (s *peopleSearch) beginCircle(ctx context.Context) {
+	viewer := s.me.keyIfAny()
+	s.me.Lists.Renew(viewer, hot.MaxAge)
+	s.circle = sync.OnceValue(func() []posting.Key {
+		keys, err := s.me.Lists.Get(ctx, viewer)
+		if err != nil {
+			s.accounts, s.partial = append(s.accounts, unreadFollows(viewer)), true
+		}
 		return keys
-	case known && len(keys) == 0:
-		_, _ = s.me.follows(idleAge) // for the next search
-		return nil
-	case known:
-		list, _ = s.me.follows(follows.Current)
-	}
-	keys, _ = list.Wait(ctx)
-	return keys
+	})
 }
 
 // readNamesakes reads a list on for as long as its stretches end among namesakes. It reports false if it could not.
@@ -128,6 +124,6 @@ func hasNamesakes(profiles []*posting.Record) bool {
 // noteCloseness tells the viewer why some people come first.
 func (s *peopleSearch) noteCloseness(profiles []api.Profile, of []*posting.Record) {
 	for i, p := range of {
-		profiles[i].Followed, profiles[i].FollowedBy = s.closeness[p.Author].followed, s.closeness[p.Author].followedBy
+		profiles[i].Followed, profiles[i].FollowedBy = slices.Contains(s.circle(), p.Author), s.closeness[p.Author].followedBy
 	}
 }

@@ -38,11 +38,14 @@ func (r *Reader) People(ctx context.Context, request api.Request, me Me) (answer
 	}
 	within, cancel := r.inTime(ctx, shallowDeadline)
 	began := s.at
-	_, _ = me.follows(anyAge) // a list that has never been read is read beside the names
+	s.beginCircle(within)
 	s.begin(within)
 	more := s.fill(within)
 	if !more && !s.unsure && request.Cursor != "" {
 		more = s.fillByKey(within)
+	}
+	if len(s.page) > 0 {
+		s.circle() // while there is time
 	}
 	cancel()
 	s.reads.Wait()
@@ -85,6 +88,8 @@ type peopleSearch struct {
 	// familiar and remembered are what Reader.acquaintances returns.
 	familiar   map[posting.Key]acquaintance
 	remembered []*posting.Record
+	// circle waits for the viewer's follows, and flags the page if they cannot be read.
+	circle func() []posting.Key
 	// closeness has those of the viewer's circle, as far as it has been weighed since the search began.
 	closeness map[posting.Key]closeness
 	began     time.Time

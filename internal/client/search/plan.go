@@ -134,7 +134,8 @@ func onlyChanges(find finder) finder {
 // unasked stands for a query with no author to ask about: surely none fits it, or none could be found out.
 func unasked(query *text.Query, sure bool) finder {
 	return func(_ context.Context, q quest) finding {
-		f := finding{floor: q.low, progressed: sure, finished: sure, shards: unreadSpellings(query)}
+		f := nothing(q)
+		f.progressed, f.finished, f.shards = sure, sure, unreadSpellings(query)
 		for _, term := range shard.MatchQuery(query).Terms() {
 			f.shards = append(f.shards, skipped(term))
 		}

@@ -14,13 +14,14 @@ import (
 	"github.com/murmur-search/murmur/internal/client/trend"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 const (
 	// talliesAsked members are asked for their busiest hashtags, and waited for until talliesWait.
 	talliesAsked, talliesWait = 6, Deadline / 2
-	// surveyLasts is how long one survey answers all of a peer's callers.
+	// surveyLasts is how long one survey's candidates serve all of a peer's callers.
 	surveyLasts = 10 * time.Second
 	// minTrendPosts keeps a hashtag that was used once from being called busy.
 	minTrendPosts = 2
@@ -39,7 +40,7 @@ type trends struct {
 type survey struct {
 	began   time.Time
 	tags    []string
-	pages   []api.Answer[api.Post]
+	pages   []DatedPage
 	unheard bool
 }
 
@@ -74,7 +75,7 @@ func (r *Reader) Trending(ctx context.Context, request api.Request, me Me) (api.
 	case <-ctx.Done():
 		return api.Answer[api.Trend]{Partial: true}, ctx.Err()
 	}
-	if start.Sub(s.began) >= surveyLasts {
+	if hot.Age(s.began) >= surveyLasts {
 		s = r.survey(within)
 	}
 	defer func() { r.trends.latest <- s }()
@@ -116,21 +117,22 @@ func (r *Reader) survey(ctx context.Context) survey {
 	return survey{began: began, tags: trend.Candidates(append(lists, own)), unheard: len(lists) == 0}
 }
 
-// wave returns the pages of the candidates from first on, and adds those that a survey lacks to it.
+// wave returns the pages of the candidates from first on, and reads those that a survey lacks or has had too long.
 // They are of the usual size, which a hot tag's relays hold already.
 func (r *Reader) wave(ctx context.Context, s *survey, first int, me Me) []api.Answer[api.Post] {
 	tags := s.tags[first:min(first+trendsAtOnce, len(s.tags))]
 	pages, lacking := make([]api.Answer[api.Post], len(tags)), len(s.pages) == first
 	if lacking {
-		s.pages = append(s.pages, pages...)
+		s.pages = append(s.pages, make([]DatedPage, len(tags))...)
 	}
 	var reads sync.WaitGroup
 	for i, tag := range tags {
 		reads.Go(func() { // a page that fails says so itself
-			if lacking {
-				s.pages[first+i], _ = r.Posts(ctx, api.Request{Query: tag}, Me{Hides: nobody})
+			kept := &s.pages[first+i]
+			if lacking || !kept.Unsettled() && !hot.IsFresh(kept.AsOf) {
+				*kept, _ = r.DatedPosts(ctx, api.Request{Query: tag}, Me{Hides: nobody})
 			}
-			pages[i] = s.pages[first+i]
+			pages[i] = kept.Answer
 			if len(pages[i].Results) == api.DefaultLimit && len(unmuted(pages[i].Results, me)) < minTrendPosts {
 				pages[i], _ = r.Posts(ctx, api.Request{Query: tag}, me) // muted posts have filled it
 			}

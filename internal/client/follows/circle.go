@@ -1,0 +1,74 @@
+package follows
+
+import (
+	"context"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/hot"
+)
+
+const (
+	// agePerFollow makes a large circle's copies last longer, so that renewing any circle takes the same upload.
+	agePerFollow = 2 * time.Second
+	// circleReads bounds the reads of other people's lists that are under way.
+	circleReads = 32
+	// circlePatience includes the wait for a place, and so bounds the queue.
+	circlePatience = 30 * time.Second
+)
+
+// Followers counts, for each of some keys, the members of a circle who follow it. It is not whole if ctx ends
+// before it has a recent copy of every list. The reads go on then, for the next call.
+func (l *Lists) Followers(ctx context.Context, circle, keys []posting.Key) (counts map[posting.Key]int, whole bool) {
+	l.RenewCircle(ctx, circle)
+	counts, whole = map[posting.Key]int{}, true
+	for _, key := range keys {
+		counts[key] = 0
+	}
+	for _, member := range circle {
+		c, err := l.await(ctx, member, maxAgeIn(circle), l.readInTurn)
+		whole = whole && err == nil
+		for _, key := range c.Keys {
+			if _, wanted := counts[key]; wanted {
+				counts[key]++
+			}
+		}
+	}
+	return counts, whole
+}
+
+// RenewCircle begins the reads that Followers needs, and meters them to ctx.
+func (l *Lists) RenewCircle(ctx context.Context, circle []posting.Key) {
+	for _, member := range circle {
+		if _, _, isNew := l.renew(member, maxAgeIn(circle), l.readInTurn); isNew {
+			api.CountAuthorRead(ctx)
+		}
+	}
+}
+
+func maxAgeIn(circle []posting.Key) time.Duration {
+	return max(hot.MaxAge, time.Duration(len(circle))*agePerFollow)
+}
+
+// readInTurn reads a circle's list with the upload that searches leave over.
+func (l *Lists) readInTurn(ctx context.Context, owner posting.Key) (Copy, error) {
+	ctx, cancel := context.WithTimeout(ctx, circlePatience)
+	defer cancel()
+	if err := l.places.Acquire(ctx, 1); err != nil {
+		return Copy{}, err
+	}
+	defer l.places.Release(1)
+	for wait := l.backlog(); wait > 0; wait = l.backlog() {
+		if !async.Sleep(ctx, wait) {
+			return Copy{}, ctx.Err()
+		}
+	}
+	return l.read(context.WithValue(ctx, circleKey{}, true), owner)
+}
+
+type circleKey struct{}
+
+// IsForCircle reports whether a read is of one list among a circle's, and not of the viewer's own.
+func IsForCircle(ctx context.Context) bool { return ctx.Value(circleKey{}) != nil }
