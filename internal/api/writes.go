@@ -60,7 +60,7 @@ const (
 	ByPurge Hold = "purge"
 	// ByFlag is a post whose author's shard is flagged, and may hide such a purge. It goes on when the flag ends.
 	ByFlag Hold = "flag"
-	// ByClock is a post that a fast clock has dated ahead. It goes on when its date comes.
+	// ByClock is a post that a wrong clock has dated. One that is dated ahead goes on when its date comes.
 	ByClock Hold = "clock"
 	// ByLoss is a saved post or profile that every shard has lost, so that its delete may have been lost too.
 	ByLoss Hold = "lost"

@@ -75,7 +75,7 @@ var holdNotes = map[api.Hold]string{
 		"To make this change on top of that, run 'murmur confirm ID'. To drop it, cancel it.",
 	api.ByOffline: "Held: this did not reach the network, and has deleted nothing.\n" +
 		"To delete the posts now, also any that were made since, run 'murmur confirm ID'. To keep them, cancel it.",
-	api.ByClock: "Held: this device's clock was fast, and has dated the post ahead. It goes out on that date.\n" +
+	api.ByClock: "Held: this device's clock was wrong when it dated the post. One that is dated ahead goes out then.\n" +
 		"To publish it now, with a new id, run 'murmur confirm ID'. To drop it, cancel it.",
 	api.ByLoss: "Held: this was saved, and the network has lost it, perhaps along with a delete of it.\n" +
 		"To publish it again, run 'murmur confirm ID'. To leave it gone, cancel it.",

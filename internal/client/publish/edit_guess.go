@@ -26,11 +26,13 @@ func (p *Publisher) guessesAfter(base *posting.Record) bool {
 
 // checkDate returns nil if a write may go on with the date that it has.
 func (j *job) checkDate() error {
-	if !j.Guessed || j.Sent || len(j.first.Former) == 0 {
+	switch {
+	case !j.Guessed || j.Sent || j.record.IsEdit() && len(j.first.Former) == 0:
 		return nil
-	}
-	if !j.Clock.Confirmed() {
+	case !j.Clock.Confirmed():
 		return errAgain
+	case j.record.IsOriginal():
+		return j.checkPostsDate()
 	}
 	signer, signs := j.secretOf(j.record.Author)
 	switch made, known := j.dateOf(j.Taken); {

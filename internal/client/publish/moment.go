@@ -29,3 +29,11 @@ func (p *Publisher) since(m moment) time.Duration {
 func (p *Publisher) dateOf(m moment) (date time.Time, known bool) {
 	return p.Verifier.Now().Add(-p.since(m)), m.Run == p.run && (p.Clock.Stepped()-m.Stepped).Abs() <= rightEnough
 }
+
+// dateOrNow is dateOf if that is known.
+func (p *Publisher) dateOrNow(m moment) time.Time {
+	if date, known := p.dateOf(m); known && p.Clock.Confirmed() {
+		return date
+	}
+	return p.stampPost()
+}

@@ -147,7 +147,7 @@ func (p *Publisher) Compose(author posting.Signer, draft api.Draft) (*posting.Re
 	}
 	switch now := p.Verifier.Now(); {
 	case draft.Time.IsZero():
-		draft.Time = p.stamp(slices.MaxFunc([]time.Time{now, p.Clock.Past()}, time.Time.Compare))
+		draft.Time = p.stampPost()
 	case draft.Time.After(now.Add(FutureSlack)):
 		return nil, api.Errorf(api.ErrInvalid, "the post is dated in the future; the network's time is %s", now.UTC().Format(time.RFC3339))
 	case draft.Time.Unix() < 0:
@@ -196,7 +196,8 @@ func (p *Publisher) post(ctx context.Context, post *posting.Record, origin Origi
 			return alongside(w)
 		}
 	}
-	j, err := p.submit(task{Record: post.Raw}, post, origin, note)
+	guessed := origin.New && post.IsOriginal() && !post.IsSetRecord() && !p.Clock.Confirmed()
+	j, err := p.submit(task{Record: post.Raw, Guessed: guessed, Taken: p.thisMoment()}, post, origin, note)
 	if err != nil {
 		return api.Receipt{}, err
 	}
@@ -211,6 +212,11 @@ func (p *Publisher) post(ctx context.Context, post *posting.Record, origin Origi
 		receipt.State = state
 	}
 	return receipt, err
+}
+
+// stampPost is Stamp, and not before the last time that this peer has heard.
+func (p *Publisher) stampPost() time.Time {
+	return p.stamp(slices.MaxFunc([]time.Time{p.Verifier.Now(), p.Clock.Past()}, time.Time.Compare))
 }
 
 func (p *Publisher) stamp(now time.Time) time.Time {

@@ -19,6 +19,8 @@ type caution struct {
 	// Unsure says that a delete is of what may be a later edit of a deleted post, or that no clock can tell
 	// whether an edit comes after another device's.
 	Unsure bool `cbor:"41,keyasint,omitzero"`
+	// Early says that a slow clock has dated a post, or may have.
+	Early bool `cbor:"51,keyasint,omitzero"`
 	// Copied says that the write was found in a copy of the folder, whose original may have cancelled it.
 	Copied bool `cbor:"4,keyasint,omitzero"`
 	// Insists says that the member wants a post sent though its author's shard may lack cutoffs.
@@ -39,6 +41,8 @@ func (c caution) hold() api.Hold {
 		return api.ByLoss
 	case c.Unsure:
 		return api.ByVersion
+	case c.Early:
+		return api.ByClock
 	case c.Overtaken > 0:
 		return api.ByProfile
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"strings"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -11,8 +13,8 @@ import (
 	"github.com/murmur-search/murmur/internal/disk/store"
 )
 
-// A post's ID never changes. But no replica takes a post that is dated ahead or that a purge deletes, so confirming
-// such a post cancels it and makes another. On this peer the first ID then leads to that one, as it does for the
+// A post's ID never changes. So confirming a post that has a wrong date, or that a purge deletes,
+// cancels it and makes another. On this peer the first ID then leads to that one, as it does for the
 // posts that earlier releases have signed anew:
 //
 //	"redated/" | hash of the author (12) | the first ID  →  the new ID
@@ -54,12 +56,13 @@ func (p *Publisher) isAhead(r *posting.Record) bool {
 
 // needsRepost reports whether the job's post is held, and cannot go out as it is.
 func (j *job) needsRepost() bool {
-	return j.isAhead(j.record) || j.record.Kind == posting.Post && j.caution.Load().Met.Covers(j.record.ID)
+	c := j.caution.Load()
+	return c.Early || j.isAhead(j.record) || j.record.Kind == posting.Post && c.Met.Covers(j.record.ID)
 }
 
 // repost ends the job in favour of one for a post with the same content that can go out. It needs the lock of fate.
 func (j *job) repost() error {
-	post, date := j.record, j.record.ID.Time()
+	post, date, labels := j.record, j.record.ID.Time(), j.record.Labels
 	signer, signs := j.secretOf(post.Author)
 	if post.IsEdit() {
 		return errEditAhead
@@ -68,10 +71,10 @@ func (j *job) repost() error {
 	}
 	if j.isAhead(post) && j.latest.Sent { // the network's time has gone back, and the post will show at its date
 		return errSent
-	} else if j.isAhead(post) {
-		date = j.Stamp()
+	} else if j.isAhead(post) || j.caution.Load().Early {
+		date, labels = j.dateOrNow(j.first.Taken), j.withCurrentIDs(labels)
 	}
-	anew, err := signer.Like(post).InEpoch(j.EpochAt(post.Author, date)).Post(date, post.Text)
+	anew, err := signer.Like(post).WithLabels(labels).InEpoch(j.EpochAt(post.Author, date)).Post(date, post.Text)
 	if err == nil {
 		err = cmp.Or(j.Barred(post), j.Barred(anew))
 	}
@@ -82,6 +85,7 @@ func (j *job) repost() error {
 		return err
 	}
 	next := task{Record: anew.Raw, Accepted: j.Verifier.Now().UnixMicro()}
+	next.Guessed, next.Taken = !j.Clock.Confirmed() && !date.Equal(post.ID.Time()), j.thisMoment()
 	next.Caution = j.caution.Load().confirmed(j.heard(post.Author), false)
 	err = j.Store.Update(func(w store.Writer) (err error) {
 		if j.alongside != nil {
@@ -98,6 +102,18 @@ func (j *job) repost() error {
 		j.drop(errReposted)
 	}
 	return err
+}
+
+// withCurrentIDs keeps a thread together whose posts are all made anew.
+func (p *Publisher) withCurrentIDs(labels []string) []string {
+	labels = slices.Clone(labels)
+	for i, label := range labels {
+		name, value, _ := strings.Cut(label, ":")
+		if id, err := posting.ParseID(value); err == nil && p.Current(id) != id {
+			labels[i] = name + ":" + p.Current(id).String()
+		}
+	}
+	return labels
 }
 
 // awaitCurrent is await, and goes on with the post that takes the place of the job's.

@@ -21,7 +21,7 @@ const holds = {
   purge: "is held, since all posts were deleted and this one may be from before that",
   flag: "waits until the network can tell whether all posts were deleted meanwhile",
   offline: "is held, since it did not reach the network; confirming it also deletes the posts that were made since",
-  clock: "is held, since this device’s clock was fast and has dated it ahead",
+  clock: "is held, since this device’s clock was wrong when it dated it",
   lost: "is held, since the network has lost it, perhaps along with a delete of it",
   version: "is held, since the post may be a later edit of one that you deleted",
   profile: "is held, since another device has changed the same field, or removed the profile",
