@@ -64,6 +64,7 @@ func TestAnEndedPurgeDropsNoPostThatASlowClockDatesBeforeIt(t *testing.T) {
 				post := w.Pend(phone, api.Draft{Text: "tide"})
 				w.RestartOffline(phone, 0)
 				Offline(phone, false)
+				Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByClock)[0].ID))
 				if elsewhere {
 					Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByPurge)[0].ID))
 				}

@@ -177,14 +177,15 @@ func (m *purger) settle() {
 				left = append(left, write)
 				post := m.posts[write.Text]
 				switch {
-				case write.Held == api.ByPurge && (post == nil || post.fate == gone):
+				case (write.Held == api.ByPurge || write.Held == api.ByClock && isBehind(write)) &&
+					(post == nil || post.fate == gone):
 					m.cancel(device, write)
 				case write.Held == api.ByProfile:
 					m.edits.answer(device, write)
 				case write.Held == api.ByOffline:
 					m.notePurge(either) // it takes the later posts too
 					_, _ = device.Confirm(m.Ctx, write.ID)
-				case write.Held == api.ByPurge:
+				case write.Held == api.ByPurge, write.Held == api.ByClock && isBehind(write):
 					_, _ = device.Confirm(m.Ctx, write.ID) // it may have ended since it was listed
 				}
 			}

@@ -100,7 +100,10 @@ func (m *member) deleteOne(device *Peer) {
 	}
 }
 
-// settle brings every device online, and cancels the changes that are held.
+// isBehind tells a post that is held for a slow clock from one that goes on at its date.
+func isBehind(write api.PendingWrite) bool { return write.Time.Before(time.Now()) }
+
+// settle brings every device online, cancels the changes that are held, and confirms the posts of a slow clock.
 func (m *member) settle() {
 	for _, device := range m.devices {
 		Offline(device, false)
@@ -109,6 +112,9 @@ func (m *member) settle() {
 		left := 0
 		for _, device := range m.devices {
 			for _, write := range Must(device.Pending(m.Ctx)) {
+				if write.Held == api.ByClock && isBehind(write) {
+					_, _ = device.Confirm(m.Ctx, write.ID) // it may have ended since it was listed
+				}
 				if left++; write.Held != api.ByProfile {
 					continue
 				}
@@ -149,7 +155,11 @@ func (m *member) expectPosts() {
 		}
 		receipt := Must(post.device.Receipt(m.Ctx, post.id))
 		if kept = append(kept, receipt); post.parent != "" {
-			m.ExpectShown("reply:"+Must(post.device.Receipt(m.Ctx, post.parent)).ID, receipt)
+			parent := post.parent
+			if receipt.ID != post.id { // a post that is made anew follows its parent
+				parent = Must(post.device.Receipt(m.Ctx, post.parent)).ID
+			}
+			m.ExpectShown("reply:"+parent, receipt)
 		}
 	}
 	m.ExpectShown("tide", kept...)

@@ -1,6 +1,7 @@
 package writes_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -57,19 +58,14 @@ func TestAPostDatedAheadDoesNotEscapeAnotherDevicesDelete(t *testing.T) {
 	}
 }
 
-// The post's id holds its date, and was given before the network's time could be heard.
-func TestKnownBugASlowClocksOfflinePostKeepsAnEarlyDate(t *testing.T) {
+// The clock was not behind the last time that the phone had heard, so its error has left no trace.
+func TestKnownBugAPostKeepsTheDateOfAClockThatARestartPutRight(t *testing.T) {
 	InWorld(t, 6, 100, func(t *testing.T, w *World) {
-		phone := w.Phone()
-		w.Kill(phone)
-		time.Sleep(10 * time.Minute)
-		w.RestartOffline(phone, -time.Hour)
-		made, post := time.Now(), w.Pend(phone, api.Draft{Text: "storm"})
-		Offline(phone, false)
-		w.Drain(phone)
+		phone := postAndPutRight(w, 30*time.Second, true)
+		time.Sleep(time.Minute)
 		knownbug.Always(t, func() error {
-			if early := made.Sub(Must(phone.Receipt(w.Ctx, post.ID)).Time); early > time.Minute {
-				return fmt.Errorf("it is dated %v early", early)
+			if len(w.Listed(phone)) == 0 {
+				return errors.New("a post that is dated 30 s early has gone out")
 			}
 			return nil
 		})

@@ -18,12 +18,34 @@ func TestAWrongClocksPostsKeepTheirIDsAndTheirThread(t *testing.T) {
 		t.Run(ahead.String(), func(t *testing.T) {
 			InWorld(t, 6, 100, func(_ *testing.T, w *World) {
 				phone := w.Phone()
+				w.Save(phone, api.Draft{Text: "calm"}) // whose time then stands in for a slow clock's
 				w.RestartOffline(phone, ahead)
 				root := w.Pend(phone, api.Draft{Text: "ferry"})
 				reply := w.Pend(phone, api.Draft{Text: "late", Labels: []string{"reply:" + root.ID}})
 				Offline(phone, false)
 				time.Sleep(2 * Due)
 				w.ExpectListed(phone)
+				w.ExpectShown("ferry", root)
+				w.ExpectShown("reply:"+root.ID, reply)
+			})
+		})
+	}
+}
+
+func TestAThreadWithWrongDatesStaysTogetherOnceItIsConfirmed(t *testing.T) {
+	for _, ahead := range []time.Duration{time.Hour, -time.Hour} {
+		t.Run(ahead.String(), func(t *testing.T) {
+			InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+				phone := w.Phone()
+				w.RestartOffline(phone, ahead)
+				root := w.Pend(phone, api.Draft{Text: "ferry"})
+				reply := w.Pend(phone, api.Draft{Text: "late", Labels: []string{"reply:" + root.ID}})
+				Offline(phone, false)
+				for _, held := range w.ExpectHeld(phone, api.ByClock, api.ByClock) {
+					Must(phone.Confirm(w.Ctx, held.ID))
+				}
+				time.Sleep(Due)
+				root, reply = Must(phone.Receipt(w.Ctx, root.ID)), Must(phone.Receipt(w.Ctx, reply.ID))
 				w.ExpectShown("ferry", root)
 				w.ExpectShown("reply:"+root.ID, reply)
 			})
