@@ -8,14 +8,15 @@ import {
   hexOf,
   idOf,
   isDisputed,
+  isRetractionOf,
   isSignedByItsAuthor,
   kinds,
   postID,
   readPost,
   readProfile,
   readRecord,
-  retractionOf,
 } from "./records.mjs";
+import { termsOf } from "./terms.mjs";
 import { fold } from "./words.mjs";
 
 /** @typedef {import("./records.mjs").Record} Record */
@@ -439,7 +440,9 @@ export class Gateway {
       throw forged("asked for a signature of something else, or this device's clock is over an hour off");
     }
     const own = prepared.messages.slice(0, messagesOf(write));
-    if (record.edit && own[1] !== base64Of(await retractionOf(signed))) throw forged("asked to retract something else");
+    if (record.edit && !(await isRetractionOf(bytesOf(own[1] ?? ""), signed, termsOf(readPost(record).text, record.labels)))) {
+      throw forged("asked to retract something else, or needs an upgrade");
+    }
     const outcome = await this.#submit(prepared);
     const second = this.#second;
     if (!second) return { outcome, signed, record };

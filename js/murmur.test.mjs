@@ -113,6 +113,8 @@ test("an edit keeps its post's id, and a gateway cannot have another signed", as
     lying(changing((reply) => reply.messages && swapped.forEach((i) => (reply.messages[i] = messages[i]))));
     await assert.rejects(both.edit(id, "again"), { code: "forged" });
   }
+  lying(changing((reply) => reply.messages && (reply.messages[1] = btoa(atob(reply.messages[1]).slice(0, -8)))));
+  await assert.rejects(both.edit(id, "once again"), { code: "forged" }, "a retraction that holds under a kept word");
 });
 
 test("errors have the API's codes", async () => {

@@ -126,17 +126,31 @@ export function readPost({ body, edit }) {
   return { time, text: textOf(fields.rest), ...(edit && { edited: timeOf(edit.time) }) };
 }
 
+/** The most homes that a retraction names. */
+const maxSpared = 480;
+
+/** @type {(term: string) => Promise<string>} */
+async function homeOf(term) {
+  const home = new Uint8Array(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(`word\0\x01${term}`)), 0, 8);
+  home[7] &= ~3;
+  return hexOf(home);
+}
+
 /**
- * Returns the second message that the author of an edit signs, which deletes the post's earlier versions.
- * @type {(signed: Uint8Array) => Promise<Uint8Array>}
+ * Tells whether a message is the second that the author of an edit signs. That deletes the post's earlier versions, but
+ * must not do so under the edit's own terms: a gateway could publish it alone.
+ * @type {(message: Uint8Array, signed: Uint8Array, terms: string[]) => Promise<boolean>}
  */
-export async function retractionOf(signed) {
+export async function isRetractionOf(message, signed, terms) {
   const record = readRecord(signed);
-  if (!record.edit) throw new RangeError("not an edit");
+  if (!record.edit) return false;
   const head = signed.slice(0, authorAt + 32);
   head[authorAt - 1] = (4 << 4) | kinds.tombstone;
   const { nonce, time } = record.edit;
-  return Uint8Array.of(...head, ...nonce, 0, 0, ...(await idBytes(record)), ...time, ...record.body.subarray(8, 16));
+  const start = Uint8Array.of(...head, ...nonce, 0, 0, ...(await idBytes(record)), ...time, ...record.body.subarray(8, 16));
+  const spared = new Set(hexOf(message.subarray(start.length)).match(/.{16}/g));
+  const homes = await Promise.all(terms.slice(0, maxSpared).map(homeOf));
+  return hexOf(message).startsWith(hexOf(start)) && homes.every((home) => spared.has(home));
 }
 
 const profileFields = /** @type {const} */ (["username", "display_name", "bio", "payload"]);

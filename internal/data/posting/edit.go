@@ -17,11 +17,6 @@ import (
 //	the hash in the post's ID (12) | the time of the edit (8)
 //
 // and the post's own time. After its text, and outside its signature and sum, comes the signature of its retraction.
-// That is a tombstone of format 4, which deletes only the earlier versions:
-//
-//	nonce (8) | zeros (2) | the post's ID (32) | the edit's revision (16)
-//
-// The shards of the terms that an edit drops keep its retraction, so a later edit or delete need not find them again.
 const editFieldSize = 12 + 8
 
 // Revision orders the edits of one post: the edit's time, then its salt. It is zero in a post's first version.
@@ -79,7 +74,7 @@ func (s Signer) AsGuess(edit *Record) (*Record, error) {
 
 func (s Signer) edit(post *Record, order uint64, text, mark string) (*Record, error) {
 	f, _ := readPost(post.Raw)
-	f.textRules, f.epoch, f.nonce = TextRules, 0, s.nonce()
+	f.textRules, f.epoch, f.nonce = max(TextRules, sparingRules), 0, s.nonce()
 	f.edit = binary.BigEndian.AppendUint64(bytes.Clone(post.ID[20:]), order)
 	salt := hmac.New(sha256.New, s.saltKey())
 	salt.Write(slices.Concat(f.edit, []byte(text)))
@@ -92,28 +87,11 @@ func (s Signer) edit(post *Record, order uint64, text, mark string) (*Record, er
 	return Parse(slices.Concat(sign(edit), edit.Raw[signatureSize:len(edit.Raw)-signatureSize], sign(edit.Retraction())))
 }
 
-// Retraction returns that of an edit.
-func (r *Record) Retraction() *Record {
-	raw := withExtra(header(Tombstone, r.Author), r.Nonce, nil)
-	copy(raw, r.Raw[len(r.Raw)-signatureSize:])
-	raw[signatureSize] = byte(Tombstone&^formatBits | formatFour)
-	retraction, _ := Parse(slices.Concat(raw, r.ID[:], r.Revision[:])) // the edit has passed the same checks
-	return retraction
-}
-
 // parseEdit ends the parsing of a post that has the field. A set is changed by records of its own.
 func (r *Record) parseEdit(f *postFields) bool {
 	copy(r.ID[20:], f.edit)
 	r.Revision = Revision(slices.Concat(f.edit[12:], f.body[8:16]))
 	return f.epoch == 0 && r.Revision.follows(r.ID) && !r.IsSetRecord()
-}
-
-func (r *Record) parseRetraction(body []byte) bool {
-	if len(body) != len(ID{})+len(Revision{}) {
-		return false
-	}
-	r.ID, r.Revision = ID(body), Revision(body[len(ID{}):])
-	return r.ID.By(r.Author) && r.Revision.follows(r.ID)
 }
 
 // revises is Supersedes for two versions of a post, of which one at least is an edit or a retraction.

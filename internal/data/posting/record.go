@@ -94,6 +94,8 @@ type Record struct {
 	Nonce uint64
 	// permit is set in a claim that a delegate signed: the delegate's key, then the author's signature.
 	permit []byte
+	// spared is set in a retraction: the homes at which it does not hold.
+	spared []byte
 	// trailerSize counts the bytes at the end of a tombstone that are not signed.
 	trailerSize int
 

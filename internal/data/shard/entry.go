@@ -75,7 +75,7 @@ func (e *Entry) PostTerms() []Term {
 	return e.Terms
 }
 
-// Check reports whether the entry belongs in its shard. It does not verify the record. A tombstone
+// Check reports whether the entry belongs in its shard. It does not verify the record. A delete
 // has no terms, and a renamed profile stays under its old name, so those fit any shard of their content.
 func (e *Entry) Check() error {
 	s, r := e.Shard, e.Record
@@ -88,7 +88,7 @@ func (e *Entry) Check() error {
 	case r.Kind == posting.Post:
 		fits = hasHome(e.PostTerms(), s.Home)
 	case r.IsRetraction():
-		fits = s.Content() == Posts && !e.IsAtAuthor()
+		fits = s.Content() == Posts && !e.IsAtAuthor() && !r.Spares(s.Home)
 	case r.Kind == posting.Tombstone:
 		fits = s.Content() == Posts && !r.ID.IsCutoff() || s.Home == Author(r.Author, Recalls).Home
 	case r.Kind == posting.Profile:

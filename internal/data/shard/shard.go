@@ -44,11 +44,11 @@ type Term struct {
 }
 
 func home(content Content, purpose string, name []byte) Shard {
-	return Shard{Home: ring.Place(purpose, []byte{text.Version}, name)&^3 | ring.Position(content)}
+	return Shard{Home: posting.HomeOf(purpose, name) | ring.Position(content)}
 }
 
 // Word returns the home of a word, hashtag or label.
-func Word(term string) Term { return Term{term, home(Posts, "word", []byte(term))} }
+func Word(term string) Term { return Term{term, Shard{Home: posting.HomeOfWord(term)}} }
 
 // Author returns the home of an author's posts, profile, claims or recalls.
 func Author(key posting.Key, content Content) Shard {
@@ -80,8 +80,7 @@ func TermsOf(r *posting.Record) []Term {
 	if r.Kind == posting.Profile {
 		return profileTerms(r)
 	}
-	labels, _ := text.LabelTerms(r.Labels)
-	words := append(text.Terms(r.Text), labels...)
+	words := r.Words()
 	terms := append(make([]Term, 0, 1+len(words)), From(r.Author, Posts))
 	for _, word := range words {
 		terms = append(terms, Word(word))

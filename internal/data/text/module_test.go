@@ -30,25 +30,30 @@ func (v *verdicts) add(query, post string, author byte) {
 	}
 }
 
-func (v verdicts) askModule(t *testing.T) (passes []bool) {
+// inModule maps cases through the function f, which a script defines.
+func inModule[In, Out any](t *testing.T, cases []In, script string) (results []Out) {
 	t.Helper()
 	if _, err := exec.LookPath("node"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("needs Node.js")
 	}
-	input, _ := json.Marshal(v) // strings always encode
-	node := exec.CommandContext(t.Context(), "node", "--input-type=module", "--eval", `
+	input, _ := json.Marshal(cases) // strings always encode
+	node := exec.CommandContext(t.Context(), "node", "--input-type=module", "--eval", script+`
 		import { json } from "node:stream/consumers";
-		import { matcher } from "../../../js/matching.mjs";
-		const cases = await json(process.stdin);
-		const bearers = new Map([["ana", { keys: [""], areAll: true }], ["bob", { keys: ["b0"], areAll: true }]]);
-		const passes = ({ query, ...post }) => matcher(query)({ ...post, labels: [] }, bearers);
-		console.log(JSON.stringify(cases.map(passes)));`)
+		console.log(JSON.stringify((await json(process.stdin)).map(f)));`)
 	node.Stdin, node.Stderr = bytes.NewReader(input), t.Output()
 	output, _ := node.Output() // it then gives no JSON
-	if err := json.Unmarshal(output, &passes); err != nil || len(passes) != len(v) {
+	if err := json.Unmarshal(output, &results); err != nil || len(results) != len(cases) {
 		t.Fatal(err)
 	}
-	return passes
+	return results
+}
+
+func (v verdicts) askModule(t *testing.T) (passes []bool) {
+	t.Helper()
+	return inModule[verdict, bool](t, v, `
+		import { matcher } from "../../../js/matching.mjs";
+		const bearers = new Map([["ana", { keys: [""], areAll: true }], ["bob", { keys: ["b0"], areAll: true }]]);
+		const f = ({ query, ...post }) => matcher(query)({ ...post, labels: [] }, bearers);`)
 }
 
 // checkInModule fails for each match that js/matching.mjs rejects, and returns the share of the others that it does.

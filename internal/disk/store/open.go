@@ -25,7 +25,8 @@ const (
 	// 3 keeps purges that have ended or were cancelled, which a reader of 2 would run.
 	// 4 has seals in hand-overs, which a reader of 3 would take for records, and a table of sieves.
 	// 5 has records of format 4, which a reader of 4 would refuse.
-	formatVersion = 5
+	// 6 has retractions that name their edits' words, which a reader of 5 would refuse.
+	formatVersion = 6
 	fileMode      = 0o600
 	// growthBytes is what the file takes beyond its need when it grows. More would fail early on a nearly full disk.
 	growthBytes = 128 << 10

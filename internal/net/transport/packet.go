@@ -18,7 +18,7 @@ import (
 // sealed have their own body after the call id.
 
 // WireVersion is the first byte of every datagram.
-const WireVersion = 4
+const WireVersion = 5
 
 const (
 	// maxDatagram fills the 1,280 bytes that every IPv6 path carries.

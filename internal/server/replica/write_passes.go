@@ -36,9 +36,9 @@ func (g *gate) checkAdmission(ctx context.Context, e shard.Entry, pass *wire.Pas
 	if known, ok := g.admitted.Get(ref); ok && bytes.Equal(known.Raw, record.Raw) && g.inForce(known.pass.Slot.Period) {
 		return nil
 	}
-	// Each key has only one card, and each post one tombstone, which takes no more room.
-	// Fellows could bring any record by repair.
-	if record.Kind == posting.Card || record.Kind == posting.Tombstone && g.r.holds(e.Key()) {
+	// Each key has only one card, and each post one delete, which takes no more room. A retraction's pass says that
+	// its author's shard has the edit.
+	if record.Kind == posting.Card || record.IsDelete() && g.r.holds(e.Key()) {
 		return g.r.Verifier.Verify(record)
 	}
 	timely := g.inForce(pass.Slot.Period) || summons.Compelled(ctx) != nil && g.r.lapsedWithinATrial(pass.Slot.Period)
