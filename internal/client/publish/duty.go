@@ -3,6 +3,7 @@ package publish
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/network"
@@ -32,6 +33,73 @@ func (p *Publisher) Owe(w store.Writer, winner, loser *posting.Record, rank int)
 
 func dutyKey(id posting.ID, loser posting.Sum) []byte { return append(taskKey(id, loser), 0) }
 
+// placeDuties starts those that wait on disk, in free places and in those that others give up. It needs p.mu.
+func (p *Publisher) placeDuties(tx store.Reader) {
+	var jobs []*job
+	var running []bid
+	s := shares{}
+	place := func(j *job) {
+		jobs, running = append(jobs, j), append(running, bid{j.record.ID.Author(), j.turn, j.stuck.Load()})
+		s[j.record.ID.Author()]++
+	}
+	for key, j := range p.jobs {
+		if isDuty([]byte(key)) && j.ctx.Err() == nil {
+			place(j)
+		}
+	}
+	for unreadable := map[string]bool{}; ; {
+		key, waiting := p.nextDuty(tx, s, unreadable)
+		if key == nil {
+			return
+		}
+		t, record, err := decodeTask(tx.Get(store.Outbox, key))
+		if unreadable[string(key)] = err != nil; err != nil {
+			continue
+		}
+		if len(jobs) >= maxDuties {
+			at := s.yielder(running, waiting)
+			if at < 0 {
+				return
+			}
+			jobs[at].stop()
+			s[running[at].author]--
+			jobs, running = slices.Delete(jobs, at, at+1), slices.Delete(running, at, at+1)
+		}
+		delete(p.turnsOnDisk, string(key))
+		p.resumeTask(key, t, record)
+		place(p.jobs[string(key)])
+	}
+}
+
+// nextDuty returns the one on disk that is first in line, or nil. It needs p.mu.
+func (p *Publisher) nextDuty(tx store.Reader, s shares, passedOver map[string]bool) (key []byte, first bid) {
+	tx.Ascend(store.Outbox, nil, nil, func(k, _ []byte) bool {
+		if !isDuty(k) || p.jobs[string(k)] != nil || passedOver[string(k)] {
+			return true
+		}
+		if b := (bid{author: posting.ID(k).Author(), turn: p.turnsOnDisk[string(k)]}); key == nil || s.before(b, first) {
+			key, first = append(key[:0], k...), b
+		}
+		return !s.isFirst(first)
+	})
+	return key, first
+}
+
+// yieldIfStuck ends the rest of a duty whose last attempt got nowhere, if others wait for a place.
+// One whose first tries have only waited in line is not stuck.
+func (j *job) yieldIfStuck() {
+	isUntried := func(d *delivery) bool { return !d.saved && !d.tried && !d.queued.IsZero() }
+	if !j.isDuty() || !j.retrying {
+		return
+	}
+	j.stuck.Store(!slices.ContainsFunc(j.progress, isUntried))
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.stuck.Load() && len(j.jobs) >= maxDuties && j.hasBacklog() {
+		j.stop()
+	}
+}
+
 // Excuse lets the duties go that the author's device has seen to.
 func (p *Publisher) Excuse(cleared *wire.Cleared) {
 	for _, loser := range cleared.Losers[:min(len(cleared.Losers), wire.MaxOthers)] {
@@ -42,6 +110,7 @@ func (p *Publisher) Excuse(cleared *wire.Cleared) {
 func (p *Publisher) excuseDuty(key []byte, cleared *wire.Cleared) {
 	p.mu.Lock()
 	j := p.jobs[string(key)]
+	delete(p.turnsOnDisk, string(key))
 	p.mu.Unlock()
 	if j != nil {
 		if cleared.Excuses(j.record, p.Verifier) {

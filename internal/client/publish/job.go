@@ -67,6 +67,10 @@ type job struct {
 	// unexcused ends with ctx, or when the author's device has done this duty.
 	unexcused context.Context
 	excuse    context.CancelCauseFunc
+	// turn and stuck are those of a duty's bid, and completions those that it has taken on.
+	turn        uint64
+	stuck       atomic.Bool
+	completions []completion
 	// place is when the present attempt got in line. Its first tries all keep that, so a backlog is saved post by post.
 	place time.Time
 	// setback is that of the last round of an admission, or nil if the last attempt asked nobody.

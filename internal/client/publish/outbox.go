@@ -104,6 +104,8 @@ func (p *Publisher) errand(ctx context.Context, t task, record *posting.Record) 
 // start needs p.mu.
 func (p *Publisher) start(j *job) {
 	p.jobs[string(j.key)] = j
+	p.begun++
+	j.turn = p.begun
 	p.workers.Go(func() {
 		j.known = p.knownOf(j.record.Author)
 		j.saved = j.runUntil(ended)
@@ -114,7 +116,12 @@ func (p *Publisher) start(j *job) {
 		}
 		j.freeSlot()
 		p.mu.Lock()
-		delete(p.jobs, string(j.key))
+		if delete(p.jobs, string(j.key)); j.isDuty() && !j.saved {
+			p.turnsOnDisk[string(j.key)] = j.turn
+		}
+		for _, c := range j.completions {
+			p.turns.Delete(c)
+		}
 		backlog := p.hasBacklog()
 		p.mu.Unlock()
 		close(j.done)
@@ -170,23 +177,25 @@ func (p *Publisher) jobAt(key []byte) *job {
 	return p.jobs[string(key)]
 }
 
-// Wake starts the duties on disk that are not running, as far as there is room.
+// Wake starts the duties on disk that are not running, as far as they get places.
 func (p *Publisher) Wake() { p.wake(false) }
 
 // wake starts this peer's own tasks too, if own is set.
 func (p *Publisher) wake(own bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	hasRoom := func() bool { return len(p.jobs) < maxJobs/2 || own && len(p.jobs) < maxJobs }
-	if p.closed || !hasRoom() {
+	if p.closed {
 		return
 	}
-	idle := func(key []byte) bool { return p.jobs[string(key)] == nil && (!isDuty(key) || len(p.jobs) < maxJobs/2) }
+	isIdleOwn := func(key []byte) bool { return !isDuty(key) && p.jobs[string(key)] == nil }
 	_ = p.Store.View(func(tx store.Reader) error { // with a failed store there is nothing to start
-		someTasksOf(tx, nil, idle, func(key []byte, t task, record *posting.Record) bool {
-			p.resumeTask(key, t, record)
-			return hasRoom()
-		})
+		if own && len(p.jobs) < maxJobs {
+			someTasksOf(tx, nil, isIdleOwn, func(key []byte, t task, record *posting.Record) bool {
+				p.resumeTask(key, t, record)
+				return len(p.jobs) < maxJobs
+			})
+		}
+		p.placeDuties(tx)
 		return nil
 	})
 }

@@ -83,6 +83,9 @@ type Publisher struct {
 	mu     sync.Mutex
 	jobs   map[string]*job
 	closed bool
+	// turnsOnDisk has the turns of the duties that have given up their places, by key, and begun counts those.
+	turnsOnDisk map[string]uint64
+	begun       uint64
 	// halted counts the deletes that are about to replace a post's task.
 	halted map[posting.ID]int
 	// signedAnew has the intake of each confirmed edit, by its task's key, until its job has begun.
@@ -100,6 +103,7 @@ func Start(cfg Config) *Publisher {
 	p.queue.schedule.paceWait = p.paceWait
 	p.found, _ = lru.New[posting.ID, []byte](maxJobs) // fails only for a size below 1
 	p.routes, _ = lru.New[ring.Position, keptRoutes](routesKept)
+	p.turnsOnDisk = map[string]uint64{}
 	p.ctx = p.workers.Open()
 	p.checker = newChecker(p)
 	p.workers.Go(func() { p.checker.run(p.ctx) })
