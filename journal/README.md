@@ -60,6 +60,7 @@ Also: [relays-in-one-round-trip](decisions/relays-in-one-round-trip.md).
 - [profiles-by-fields](decisions/profiles-by-fields.md): profiles that merge without clocks.
 - [sets-of-keys](decisions/sets-of-keys.md): lists of mutes as observed-remove sets.
 - [pending-writes](decisions/pending-writes.md): why a write is refused at once or never.
+- [strays](decisions/strays.md): deleting what an author's shard has lost, by asking every range.
 - [purges-by-epochs](decisions/purges-by-epochs.md): purges that any holder can apply.
 - [posts-that-fit-a-burst](decisions/posts-that-fit-a-burst.md): what the median post still waited for.
 - [limits](measurements/limits.md): where load, long lists and odd traffic break the network.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/text"
@@ -25,7 +26,10 @@ type Exported struct {
 
 var errExportPartial = Errorf(ErrUnavailable, "too few replicas answer, so the export may lack posts; try again later")
 
-var errExportLost = Errorf(ErrUnavailable, "the export has all that is left, but the network may have lost some posts")
+func errExportLost(until time.Time) error {
+	return Errorf(ErrUnavailable, "the export has all that is left, but the network may have lost posts from before %s",
+		until.UTC().Format(time.RFC3339))
+}
 
 // Export writes an identity's saved posts as JSON lines, newest first, and then the records of its follows. It returns
 // the number of lines. as is a local name, or any key. After an error the lines are true, but may not be all.
@@ -45,8 +49,8 @@ func EachExported(ctx context.Context, peer Peer, as string, each func(Post) err
 	search := func(ctx context.Context, request Request) (Answer[Post], error) {
 		request.As = as
 		answer, err := peer.Search(ctx, request)
-		if answer.Lost {
-			lost = errExportLost
+		if until, gap := answer.Gap(); gap != "" && !answer.Unsettled() {
+			lost = errExportLost(until)
 		}
 		return answer, err
 	}

@@ -75,8 +75,8 @@ func (s *signing) RemoveProfile(ctx context.Context, as string) (ProfileReceipt,
 	return s.ChangeProfile(ctx, ProfileChange{Remove: true, As: as})
 }
 
-// DeletePosts cannot leave the work to the peer, since each delete needs a signature. It returns
-// once the last is signed.
+// DeletePosts also deletes the posts that a purge leaves to the key's own word: those that are pending, or dated ahead.
+// It returns once the purge is saved, or one of those deletes has to wait.
 func (s *signing) DeletePosts(ctx context.Context, purge Purge) (PurgeReceipt, error) {
 	if err := purge.Check(); err != nil {
 		return PurgeReceipt{}, err
@@ -88,7 +88,11 @@ func (s *signing) DeletePosts(ctx context.Context, purge Purge) (PurgeReceipt, e
 	if err != nil {
 		return PurgeReceipt{}, err
 	}
-	begun, err := s.write(ctx, Write{Purge: &purge})
+	prepared, err := s.Prepare(ctx, Write{Key: s.key, Purge: &purge})
+	if err != nil {
+		return PurgeReceipt{}, err
+	}
+	begun, err := s.signAndSubmit(ctx, prepared)
 	if err != nil {
 		return PurgeReceipt{}, err
 	}
@@ -106,6 +110,9 @@ func (s *signing) DeletePosts(ctx context.Context, purge Purge) (PurgeReceipt, e
 		if state == Saved {
 			receipt.Deleted++
 		}
+	}
+	for err == nil && receipt.Deleted == len(states) && begun.State == Pending {
+		begun, err = s.signAndSubmit(ctx, prepared)
 	}
 	if err != nil || receipt.Deleted < len(states) {
 		receipt.State = Pending

@@ -16,7 +16,7 @@ Reading the code for this change showed two more timers with the same effect. A 
 | Rosters that a whole district signs | They date gaps for free, but replace the core, and add 14% of processor time in simulation. |
 | **Date the doubt, and let a mark that holds up nothing follow it** | Chosen. The day now ends only the waiting. |
 
-So there are [three kinds of gap](../../docs/design/gaps.md). Everything inside a peer that waits for a whole answer, such as a purge's listing or a profile's edit, takes a loss for whole, as it did after the day. Only what users see is marked.
+So there are [three kinds of gap](../../docs/design/gaps.md). Everything inside a peer that waits for a whole answer, such as a purge's listing or a profile's edit, takes a loss for whole, as it did after the day. Only what users see is marked. For purges and deletes that was [wrong](strays.md).
 
 **Where the date comes from.**
 

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"encoding/json"
 	"net/http"
 	"time"
 
@@ -24,6 +25,8 @@ func (h *handler) export(w http.ResponseWriter, r *http.Request) {
 	case posts == 0:
 		h.fail(w, r, err)
 	default:
+		_, reason := EncodeError(err)
+		_ = json.NewEncoder(w).Encode(reason) // the reply breaks off anyway
 		_ = http.NewResponseController(w).Flush()
 		panic(http.ErrAbortHandler) // the status has left, and only a broken reply can say that it is not whole
 	}

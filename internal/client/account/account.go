@@ -82,7 +82,7 @@ func (a *Account) Resume(reader *search.Reader, writing publish.Config) (*publis
 	}
 	writing.Signer, writing.Authors, writing.PostsAt = a.claimant, a.authors, reader.PostsAt
 	writing.Barred, writing.FindProfile, writing.Find = a.purges.barred, reader.FindProfile, reader.Find
-	writing.Withdrawn, writing.Written = a.isWithdrawn, a.noteWritten
+	writing.Withdrawn, writing.Written, writing.Locate = a.isWithdrawn, a.noteWritten, reader.Locate
 	a.publisher = publish.Start(writing)
 	a.resumePurges()
 	return a.publisher, nil

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/network"
 	"github.com/murmur-search/murmur/internal/client/profile"
 	"github.com/murmur-search/murmur/internal/client/publish"
@@ -161,32 +159,6 @@ func (a *Account) composeAppsPost(ctx context.Context, app posting.Signer, d api
 	return a.composePost(ctx, app, d, epochOver(recalls, posting.OrderAt(d.Time)))
 }
 
-var errPurgeUnheard = api.Errorf(api.ErrUnavailable,
-	"too few replicas answer to begin deleting the key's posts; try again")
-
-func (a *Account) composeCutoff(ctx context.Context, app posting.Signer, request api.Purge) (*posting.Record, error) {
-	for pause := time.Duration(0); pause < purgePatience/2 && async.Sleep(ctx, pause); pause = 2*pause + surveyPause {
-		if recalls, whole := a.reader.RecallsBy(ctx, app.Key()); whole && a.clock.Confirmed() {
-			order := purgeOrder{Author: app.Key(), Limit: limitOf(request)}
-			order.Until = min(order.Limit, posting.OrderAt(a.publisher.Stamp()))
-			return app.Tombstone(order.recorded(nextEpoch(recalls), order.Until).Record)
-		} else if a.reader.Endpoint.Unanswered() > purgePatience {
-			break
-		}
-	}
-	return nil, cmp.Or(ctx.Err(), errPurgeUnheard)
-}
-
-// submitCutoff saves an app's purge, which the holders of its shard then carry out. It is never kept pending.
-func (a *Account) submitCutoff(ctx context.Context, cutoff *posting.Record) (api.Outcome, error) {
-	within, cancel := context.WithTimeout(ctx, purgePatience+a.reader.LinkGrace())
-	defer cancel()
-	if a.publisher.SaveCutoff(within, cutoff) != nil {
-		return api.Outcome{}, cmp.Or(ctx.Err(), errPurgeUnheard)
-	}
-	return api.Outcome{State: api.Saved, Until: posting.FirstAt(cutoff.ID.Until()).Time()}, nil
-}
-
 // Verify returns the record of a signed write.
 func (a *Account) Verify(signed api.Prepared) (*posting.Record, error) {
 	if count := len(signed.Messages); count < 1 || count > 3 || len(signed.Signatures) != count {
@@ -215,7 +187,7 @@ func (a *Account) Verify(signed api.Prepared) (*posting.Record, error) {
 
 // HasTaken reports whether a signed write, or its request, is known to be pending or made.
 func (a *Account) HasTaken(record *posting.Record, requestID string) bool {
-	return a.publisher.HasTaken(record, requestID) || a.publisher.TookProfile(record)
+	return a.publisher.HasTaken(record, requestID) || a.publisher.TookProfile(record) || a.hasOrderFor(record)
 }
 
 // HasRequest reports whether a request id has made a post of this one's author.

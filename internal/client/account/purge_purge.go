@@ -43,9 +43,9 @@ type purge struct {
 	replace  context.CancelFunc
 }
 
-// covers reports whether the purge takes a post of this peer.
+// covers reports whether the purge takes a post of this peer. An app's pending posts wait for its own word.
 func (p *purge) covers(id posting.ID) bool {
-	return p.takes(id, true) && (p.Import == "" || p.members[id])
+	return !p.isApps() && p.takes(id, true) && (p.Import == "" || p.members[id])
 }
 
 func membersOf(tx store.Reader, order purgeOrder) map[posting.ID]bool {
@@ -158,7 +158,8 @@ func (a *Account) loadPurges() error {
 		orders, err := ordersIn(tx)
 		for _, order := range orders {
 			// An earlier release kept orders with names that no import can have, and with no signer.
-			if _, signs := a.keyring.byKey(order.Author); signs && order.isPending() && api.CheckImportName(order.Import) == nil {
+			_, signs := a.keyring.byKey(order.Author)
+			if (signs || order.isApps()) && order.isPending() && api.CheckImportName(order.Import) == nil {
 				a.purges.set(order.id(), a.newPurge(tx, order.resumed()))
 			}
 		}

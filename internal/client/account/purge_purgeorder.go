@@ -60,6 +60,8 @@ type purgeOrder struct {
 	Doubted bool   `cbor:"36,keyasint,omitzero"`
 	// Record is the ID of its cutoff, once all that showed is deleted. From then on it cannot be cancelled.
 	Record posting.ID `cbor:"33,keyasint,omitzero"`
+	// Signed is that cutoff, if the purge is an app's. This peer lacks the key, and deletes only what that implies.
+	Signed []byte `cbor:"37,keyasint,omitzero"`
 	// given is when it was ordered or confirmed, by the lease clock.
 	given time.Duration
 
@@ -113,6 +115,17 @@ func newOrder(author posting.Key, request api.Purge, at ordering) purgeOrder {
 	}
 	return o.givenAt(at)
 }
+
+// appsOrder returns the order that sees an app's cutoff through.
+func appsOrder(cutoff *posting.Record, now uint64) purgeOrder {
+	until := cutoff.ID.Until()
+	return purgeOrder{
+		Author: cutoff.Author, Stage: running, Accepted: int64(now), Limit: until, Until: until, Begun: true,
+		Record: cutoff.ID, Signed: cutoff.Raw,
+	}
+}
+
+func (o purgeOrder) isApps() bool { return o.Signed != nil }
 
 // givenAt takes in a request for an order that has not begun, or the member's word for one that was given offline.
 func (o purgeOrder) givenAt(at ordering) purgeOrder {
@@ -184,7 +197,7 @@ func (o purgeOrder) copied() purgeOrder {
 	if o.Stage == running && !o.Begun {
 		return o.heldOffline()
 	}
-	if o.Stage == running || o.Stage == unconfirmed {
+	if o.Stage == running && !o.isApps() || o.Stage == unconfirmed { // an app's cannot be cancelled
 		o.Stage, o.Restored, o.Spared = unconfirmed, true, 0
 	}
 	return o
@@ -224,6 +237,9 @@ func (o purgeOrder) repeated() repeat {
 
 // takes reports whether the order deletes a post, or would if it were confirmed. own says that this peer has made that.
 func (o purgeOrder) takes(id posting.ID, own bool) bool {
+	if o.isApps() {
+		return o.Record.Purges(id)
+	}
 	_, listed := slices.BinarySearchFunc(o.Listed, id, posting.ID.Compare)
 	epoch := o.Record.PurgeEpoch()
 	if epoch == 0 && !own { // this peer makes none of those dates meanwhile
@@ -264,6 +280,9 @@ func (o purgeOrder) id() string {
 	if o.Leaving {
 		name = append(name, 0)
 	}
+	if o.isApps() {
+		name = append(name, o.Record[:]...)
+	}
 	sum := sha256.Sum256(name)
 	return "d" + base64.RawURLEncoding.EncodeToString(sum[:15])
 }
@@ -276,7 +295,7 @@ const (
 	checking purgeStep = iota
 	// beginning ends with the order replaced by a begun one.
 	beginning
-	// sweeping deletes what the author's shard lists, and fails unless that list is whole.
+	// sweeping deletes what the author's shard lists, and after the cutoff also what that may leave out.
 	sweeping
 	// numbering ends with the order replaced by a recorded one, and recording saves its cutoff.
 	numbering

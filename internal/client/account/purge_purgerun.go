@@ -13,6 +13,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/client/search"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 )
@@ -75,8 +76,7 @@ func (r *purgeRun) take(ctx context.Context, step purgeStep) error {
 	case numbering:
 		return r.inTurn(ctx, r.number)
 	case recording:
-		cutoff, _ := r.signer.Tombstone(r.Record) // which is the author's
-		return a.publisher.SaveCutoff(ctx, cutoff)
+		return a.publisher.SaveCutoff(ctx, r.cutoff())
 	case deletingSaved:
 		saved, err := a.publisher.SavedPosts(r.Author)
 		return cmp.Or(err, r.deleteEach(ctx, slices.DeleteFunc(saved, r.spares)))
@@ -86,6 +86,24 @@ func (r *purgeRun) take(ctx context.Context, step purgeStep) error {
 		}
 		return a.replacePurge(r.purge, r.done())
 	}
+}
+
+// cutoff returns that of an order which has one.
+func (r *purgeRun) cutoff() *posting.Record {
+	if r.isApps() {
+		signed, _ := posting.Parse(r.Signed) // it was verified
+		return signed
+	}
+	cutoff, _ := r.signer.Tombstone(r.Record) // which is the author's
+	return cutoff
+}
+
+// tombstone returns a post's. That of a cutoff, if implied is set, leaves a pending post to its member's word.
+func (r *purgeRun) tombstone(id posting.ID, implied bool) (*posting.Record, error) {
+	if (implied || r.isApps()) && r.Record.Purges(id) {
+		return r.cutoff().TombstoneFor(id), nil
+	}
+	return r.signer.Tombstone(id)
 }
 
 func (r *purgeRun) spares(own posting.ID) bool { return !r.covers(own) }
@@ -106,32 +124,56 @@ func (r *purgeRun) begin(ctx context.Context) error {
 	r.asking.Store(true)
 	defer r.asking.Store(false)
 	for pause := time.Duration(0); pause < purgePause && async.Sleep(ctx, pause); pause = 2*pause + surveyPause {
-		posts, _, whole := a.reader.PostsBy(ctx, r.Author, shard.Top())
-		if !a.clock.Confirmed() || !whole && len(posts) == 0 {
+		page := a.reader.PostsBy(ctx, r.Author, shard.Top())
+		if !a.clock.Confirmed() || page.Waits() && len(page.Posts) == 0 {
 			continue
 		}
 		age := a.clock.Elapsed() - r.given
 		var listed []posting.ID
-		for _, post := range posts {
+		for _, post := range page.Posts {
 			if age < purgePatience {
 				listed = append(listed, post.ID)
 			}
 		}
-		return r.announce(ctx, r.begun(posting.OrderAt(a.clock.Now().Add(-age)), listed))
+		return r.announce(ctx, r.begun(posting.OrderAt(a.clock.Now().Add(-age)), listed), page)
 	}
 	return errUnlisted
 }
 
 // announce saves a begun order's epoch on the author's shard, and then lets the order go on.
-func (r *purgeRun) announce(ctx context.Context, order purgeOrder) error {
+func (r *purgeRun) announce(ctx context.Context, order purgeOrder, first search.Listing) error {
 	a := r.account
+	lost, err := a.lostEpoch(ctx, r.Author, first)
+	if err != nil {
+		return err
+	}
 	recalls, whole := a.reader.RecallsBy(ctx, r.Author)
-	order.Epoch, order.Doubted = nextEpoch(recalls), !whole
+	order.Epoch, order.Doubted = max(nextEpoch(recalls), min(lost+1, posting.MaxEpoch)), !whole
 	begun, _ := r.signer.Tombstone(posting.BegunID(r.Author, order.Epoch, order.Until)) // which is the author's
 	if err := a.publisher.SaveCutoff(ctx, begun); err != nil {
 		return err
 	}
 	return a.replacePurge(r.purge, order)
+}
+
+// lostEpoch returns the highest among an author's posts, if their shard may have lost the purge that began it.
+func (a *Account) lostEpoch(ctx context.Context, author posting.Key, page search.Listing) (epoch uint16, err error) {
+	oldest := page.Completeness
+	if page.Next != nil {
+		_, oldest = a.reader.Locate(ctx, shard.Author(author, shard.Posts), posting.FirstAt(1))
+	}
+	if !oldest.HasLoss() {
+		return 0, nil
+	}
+	for ; !page.Waits(); page = a.reader.PostsBy(ctx, author, *page.Next) {
+		for _, post := range page.Posts {
+			epoch = max(epoch, post.ID.Epoch())
+		}
+		if page.Next == nil {
+			return epoch, nil
+		}
+	}
+	return 0, errUnlisted
 }
 
 // number gives the order its cutoff. That of one which spares nothing must also cover the epoch that it has announced.
@@ -146,7 +188,7 @@ func (r *purgeRun) number(ctx context.Context) error {
 	case !whole:
 		return errUnlisted
 	case epoch == 0 || r.sparesNone():
-		epoch = nextEpoch(recalls)
+		epoch = max(epoch, nextEpoch(recalls))
 	case slices.ContainsFunc(recalls, hasItsEpoch): // whose posts may be from before this purge, or after
 		return a.replacePurge(r.purge, r.heldOffline())
 	}
@@ -165,54 +207,6 @@ func epochOver(recalls []*posting.Record, order uint64) (epoch uint16) {
 		}
 	}
 	return epoch
-}
-
-// sweep goes once through the author's shard.
-func (r *purgeRun) sweep(ctx context.Context) error {
-	a, top := r.account, posting.LastAt(max(r.Until, r.Own))
-	if r.sparesNone() || len(r.Listed) > 0 {
-		top = shard.Top()
-	}
-	for high := &top; high != nil; {
-		posts, next, whole := a.reader.PostsBy(ctx, r.Author, *high)
-		if r.Until > posting.OrderAt(a.clock.Now().Add(posting.ClockSlack)) { // the network's time has gone back
-			return cmp.Or(a.replacePurge(r.purge, r.heldOffline()), errUnlisted)
-		}
-		if err := r.deleteEach(ctx, r.taken(posts)); err != nil || !whole {
-			return cmp.Or(err, errUnlisted)
-		}
-		high = next
-	}
-	return r.sweepUnsettled(ctx)
-}
-
-// sweepUnsettled deletes the posts that the cutoff has taken off the author's shard. Its holders may need long to
-// clear their terms, and no list shows them meanwhile.
-func (r *purgeRun) sweepUnsettled(ctx context.Context) error {
-	cutoff, _ := r.signer.Tombstone(r.Record)
-	for r.Record.IsCutoff() {
-		posts, sure := r.account.publisher.Unsettled(ctx, r.Author)
-		taken := r.taken(slices.DeleteFunc(posts, r.hasDeleted)) // a liar may list those for ever
-		if !sure {
-			return errUnlisted
-		}
-		if err := r.deleteBy(ctx, cutoff, taken); err != nil || len(taken) == 0 {
-			return err
-		}
-	}
-	return nil
-}
-
-// taken returns the IDs of those of some posts that the purge deletes.
-func (r *purgeRun) taken(posts []*posting.Record) (ids []posting.ID) {
-	for _, post := range posts {
-		_, unknown := r.account.publisher.Receipt(post.ID)
-		if r.takes(post.ID, unknown == nil) && !slices.Contains(ids, post.ID) {
-			r.account.publisher.Found(post) // only one replica may have it
-			ids = append(ids, post.ID)
-		}
-	}
-	return ids
 }
 
 func (r *purgeRun) hasDeleted(post *posting.Record) bool {
@@ -253,21 +247,18 @@ func (r *purgeRun) deleteOwn(ctx context.Context) error {
 
 // deleteEach returns once the delete of each post is saved, or has to wait.
 func (r *purgeRun) deleteEach(ctx context.Context, ids []posting.ID) error {
-	return r.deleteBy(ctx, nil, ids)
+	return r.deleteBy(ctx, false, ids)
 }
 
-// deleteBy is deleteEach with the tombstones that a cutoff implies, which leave a pending post to its member's word.
-func (r *purgeRun) deleteBy(ctx context.Context, cutoff *posting.Record, ids []posting.ID) error {
+// deleteBy is deleteEach, with the tombstones that the cutoff implies if so told.
+func (r *purgeRun) deleteBy(ctx context.Context, implied bool, ids []posting.ID) error {
 	var workers errgroup.Group
 	workers.SetLimit(purgeWidth)
 	for _, id := range ids {
 		workers.Go(func() error {
-			tombstone, err := r.signer.Tombstone(id)
+			tombstone, err := r.tombstone(id, implied)
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
-			}
-			if cutoff != nil {
-				tombstone = cmp.Or(cutoff.TombstoneFor(id), tombstone)
 			}
 			state, err := r.account.publisher.DeleteInBulk(ctx, tombstone)
 			if err != nil && !errors.Is(err, api.ErrNotFound) { // which is a post that was stopped before it left

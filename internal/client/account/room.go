@@ -67,9 +67,22 @@ func (a *Account) MakeRoom() error {
 		}
 		return nil, store.UpdateFromReserve(a.store, func(w store.Writer) error {
 			publish.AddAuthorsWithWork(w, busy)
-			return cmp.Or(forgetEdits(w), forgetOldReceipts(w), forgetIdleApps(w, busy))
+			return cmp.Or(forgetEndedPurges(w, busy), forgetEdits(w), forgetOldReceipts(w), forgetIdleApps(w, busy))
 		})
 	})
+	return err
+}
+
+// forgetEndedPurges erases those of apps, and adds the keys of the others to busy.
+func forgetEndedPurges(w store.Writer, busy map[posting.Key]bool) error {
+	orders, err := ordersIn(w)
+	for _, order := range orders {
+		if order.isPending() {
+			busy[order.Author] = true
+		} else if order.isApps() {
+			err = cmp.Or(err, w.Delete(store.Meta, orderKey(order.id())))
+		}
+	}
 	return err
 }
 

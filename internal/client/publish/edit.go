@@ -5,7 +5,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
-	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/data/text"
 	"github.com/murmur-search/murmur/internal/disk/store"
 )
@@ -74,7 +73,7 @@ func (p *Publisher) NewestVersion(ctx context.Context, author posting.Key, id po
 	case store.Peek(p.Store, func(tx store.Reader) bool { k, _ := keptIn(tx, id); return k.State == api.Deleted }):
 		return nil, errDeleted
 	}
-	found, sure := p.Find(ctx, shard.Author(author, shard.Posts), id)
+	found, sure := p.findOwn(ctx, author, id)
 	if pending, err = p.newestPending(id); err != nil { // it may have got its true date meanwhile
 		return nil, err
 	}

@@ -60,6 +60,8 @@ type job struct {
 	hasNoTwin bool
 	// anchored says that a post is saved on its author's shard, where a purge will list it.
 	anchored bool
+	// heardOfLoss says that one of the author's replicas has named a loss, and sought that the job has looked into it.
+	heardOfLoss, sought bool
 	// planned is an edit's, until the peer stops.
 	planned planned
 	// interrupted says that the job was stopped for a delete, which must find its task.

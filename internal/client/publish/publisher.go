@@ -24,6 +24,7 @@ import (
 	"github.com/murmur-search/murmur/internal/dht/clock"
 	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // FutureSlack forgives a caller whose clock is a little ahead, within what replicas accept.
@@ -50,6 +51,8 @@ type Config struct {
 	FindProfile func(context.Context, posting.Key) (current *posting.Record, answered bool)
 	// Find returns what a term has under an id. FindToAdmit can be sure of one that is being restored.
 	Find, FindToAdmit func(context.Context, shard.Shard, posting.ID) (found *posting.Record, sure bool)
+	// Locate is Find, and also tells of a loss.
+	Locate func(context.Context, shard.Shard, posting.ID) (*posting.Record, wire.Completeness)
 	// PostsAt returns an author's posts of one second.
 	PostsAt func(context.Context, posting.Key, time.Time) (posts []*posting.Record, whole bool)
 	// Authors returns the keys that write on this peer, and Recalls the network's of one.

@@ -10,11 +10,12 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// Unsettled returns some of an author's posts that their shard has deleted, and whose terms may still show them.
+// Unsettled returns some of an author's posts that a part of their shard has deleted, and whose terms may still show them.
 // sure is false if too few replicas have answered.
-func (p *Publisher) Unsettled(ctx context.Context, author posting.Key) (posts []*posting.Record, sure bool) {
-	at := shard.Author(author, shard.Posts).Home
-	round := quorum.Begin(ctx, p.Client, at, unhurried, quorum.Call(p.Client, wire.UnsettledMethod, author))
+func (p *Publisher) Unsettled(
+	ctx context.Context, author posting.Key, in shard.Shard,
+) (posts []*posting.Record, sure bool) {
+	round := quorum.Begin(ctx, p.Client, in.Position(), unhurried, quorum.Call(p.Client, wire.UnsettledMethod, in))
 	defer round.Close()
 	for round.Next() {
 		if sure = len(round.Answers()) >= ring.Quorum; sure && !round.AwaitsMore() {

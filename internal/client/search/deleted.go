@@ -46,7 +46,7 @@ func (r *Reader) idsAt(
 	return func(yield func(posting.ID, error) bool) {
 		for high := top; ; {
 			r.streamPace().pay(ctx, ring.Quorum, api.MaxLimit) // an import makes dozens of these at once
-			p, f := r.readAuthor(ctx, author, &quest{low: low, high: high}, true)
+			p, f, _ := r.readAuthor(ctx, author, &quest{low: low, high: high}, true)
 			for _, v := range p.versions(low, isWanted) {
 				if !yield(v.ID, nil) {
 					return
@@ -69,7 +69,7 @@ func (r *Reader) PostsAt(ctx context.Context, author posting.Key, at time.Time) 
 	start := at.Truncate(time.Second)
 	q := quest{low: posting.FirstAt(posting.OrderAt(start)), high: posting.LastAt(posting.OrderAt(start) + 999_999)}
 	for {
-		_, f := r.readAuthor(ctx, author, &q, false)
+		_, f, _ := r.readAuthor(ctx, author, &q, false)
 		page, next := f.page(q)
 		if posts = append(posts, page...); next == nil || !f.sure() {
 			return posts, f.whole()

@@ -2,6 +2,8 @@ package search
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -50,17 +52,40 @@ func (r *Reader) Post(ctx context.Context, id posting.ID) (api.Answer[api.Post],
 	return answer, ctx.Err()
 }
 
-// PostsBy returns a page of an author's posts from high down, muted or not, and where the next page
-// begins, if there is one. whole says that the page lacks nothing.
-func (r *Reader) PostsBy(ctx context.Context, author posting.Key, high posting.ID) (posts []*posting.Record, next *posting.ID, whole bool) {
+// Listing is a page of an author's posts.
+type Listing struct {
+	Posts []*posting.Record
+	// Next is where the next page begins, if there is one.
+	Next *posting.ID
+	wire.Completeness
+	// Shards are those that were read for it: the author's own, and its children.
+	Shards []shard.Shard
+}
+
+// PostsBy returns an author's posts from high down, muted or not.
+func (r *Reader) PostsBy(ctx context.Context, author posting.Key, high posting.ID) (page Listing) {
 	q := quest{high: high}
-	_, f := r.readAuthor(ctx, author, &q, false)
-	posts, next = f.page(q)
-	return posts, next, f.whole() || f.sure() && next != nil
+	_, f, covered := r.readAuthor(ctx, author, &q, false)
+	page.Posts, page.Next = f.page(q)
+	if page.Shards = slices.Collect(maps.Keys(covered.marking)); f.whole() || f.sure() && page.Next != nil {
+		page.Completeness = wire.AllBut(covered.gap)
+	}
+	return page
+}
+
+// Locate is Find for a caller to whom it matters that the shard may have lost the record, or a later version.
+func (r *Reader) Locate(ctx context.Context, home shard.Shard, id posting.ID) (*posting.Record, wire.Completeness) {
+	ctx, cancel := r.patiently(ctx, stride{})
+	defer cancel()
+	found, covered := r.find(ctx, home, id)
+	if !covered.whole() {
+		return found, wire.Completeness{}
+	}
+	return found, wire.AllBut(covered.gap)
 }
 
 // readAuthor reads a page of an author's posts, as long a one as arrives, and sets the quest's want to that.
-func (r *Reader) readAuthor(ctx context.Context, author posting.Key, q *quest, proofs bool) (*pool, finding) {
+func (r *Reader) readAuthor(ctx context.Context, author posting.Key, q *quest, proofs bool) (*pool, finding, coverage) {
 	home := shard.From(author, shard.Posts)
 	for step := (stride{}); ; {
 		q.want = step.size()
@@ -70,7 +95,7 @@ func (r *Reader) readAuthor(ctx context.Context, author posting.Key, q *quest, p
 		f.shards = []api.ShardAnswer{shardAnswer(home, covered)}
 		step = step.after(f, time.Since(began), r.LinkGrace())
 		if step.size() >= q.want || ctx.Err() != nil || !r.mayBeTooLong(ctx, home.Shard, covered) {
-			return p, f
+			return p, f, covered
 		}
 	}
 }

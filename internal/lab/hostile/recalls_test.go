@@ -77,17 +77,7 @@ func (w *world) purgeOf(post *posting.Record) shard.Entry {
 func TestAPurgeFinishesTheDeletesThatItsHoldersHaveBegun(t *testing.T) {
 	simulate(t, 20, func(w *world) {
 		post := must(w.writersKey().Post(time.Now().Add(-time.Minute), word))
-		stallDuties := on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
-			reply, err := c.honest()
-			if c.from.ID != w.writer.peer().ID {
-				reply.Body = wire.Ruling{Verdict: wire.Doubtful}
-			}
-			return reply, err
-		})
-		w.corrupt(w.holdersOf(w.writersShard()), []trick{stallDuties})
-		for _, d := range w.members {
-			d.rash = true
-		}
+		w.stallDuties()
 		w.plantOnHolders(shard.Entry{Shard: wordShard(), Record: post}, w.purgeOf(post))
 		w.plant(w.replicas(w.writersShard())[:1], shard.Entry{Shard: w.writersShard(), Record: post})
 		w.startWithoutAppeals()

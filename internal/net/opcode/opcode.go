@@ -66,6 +66,7 @@ const (
 	Refounded uint8 = 170
 
 	Unsettled uint8 = 222
+	Seek      uint8 = 223
 	Carry     uint8 = 224
 	Version   uint8 = 232
 )
@@ -73,6 +74,7 @@ const (
 // names does not compile if two methods share a code.
 var names = [256]string{
 	Unsettled: "unsettled",
+	Seek:      "seek",
 	Carry:     "carry",
 	Version:   "version",
 

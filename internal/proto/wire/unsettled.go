@@ -1,13 +1,14 @@
 package wire
 
 import (
-	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/net/opcode"
 	"github.com/murmur-search/murmur/internal/net/transport"
 )
 
-// UnsettledMethod asks the replicas of an author's shard for the posts that may show though that does not list them.
-var UnsettledMethod = transport.Method[Request[posting.Key], Reply[Unsettled]]{
+// UnsettledMethod asks the replicas of an author's shard, or of a child of it,
+// for the posts that may show though that does not list them.
+var UnsettledMethod = transport.Method[Request[shard.Shard], Reply[Unsettled]]{
 	Code: opcode.Unsettled, Class: transport.Publish, Habitual: true,
 }
 

@@ -33,6 +33,7 @@ func (g *gate) start() {
 	wire.AdmitMethod.Handle(g.r.Endpoint, g.serveAdmit)
 	wire.LendMethod.Handle(g.r.Endpoint, g.serveLend)
 	wire.UnsettledMethod.Handle(g.r.Endpoint, g.serveUnsettled)
+	wire.SeekMethod.Handle(g.r.Endpoint, g.serveSeek)
 	wire.CarryMethod.Handle(g.r.Endpoint, g.serveCarry)
 }
 

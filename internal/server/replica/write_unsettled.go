@@ -11,16 +11,19 @@ import (
 )
 
 func (g *gate) serveUnsettled(
-	_ context.Context, _ peerid.Peer, request wire.Request[posting.Key],
+	_ context.Context, _ peerid.Peer, request wire.Request[shard.Shard],
 ) (wire.Reply[wire.Unsettled], error) {
-	home := shard.Author(request.Body, shard.Posts)
-	role := g.r.RoleAt(home.Home)
+	in := request.Body
+	if !in.Valid() {
+		return wire.Reply[wire.Unsettled]{}, shard.ErrMisplaced
+	}
+	role := g.r.RoleAt(in.Position())
 	if !role.Writes {
 		return reply(role, request.Named, false, wire.Unsettled{}), nil
 	}
 	var unsettled wire.Unsettled
 	size := 0
-	for _, id := range store.Peek(g.r.Store, func(tx store.Reader) []posting.ID { return unfinishedIn(tx, home) }) {
+	for _, id := range store.Peek(g.r.Store, func(tx store.Reader) []posting.ID { return unfinishedIn(tx, in) }) {
 		if post := g.r.Courier.Undelivered(id); post != nil && size < wire.MaxUnsettled {
 			unsettled.Deleting, size = append(unsettled.Deleting, post), size+len(post)
 		}

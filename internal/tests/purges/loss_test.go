@@ -1,0 +1,142 @@
+package purges_test
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+)
+
+// lostShard is a network in which the holders of an author's shard can die, and leave those of some words.
+type lostShard struct {
+	*World
+	// members are in ring order from the shard.
+	members       []*Peer
+	phone, laptop *Peer
+	words         []string
+}
+
+const shardHolders = 7
+
+// beforeALoss has as give the author on a device.
+func beforeALoss(t *testing.T, as func(*Peer) api.Peer, test func(*testing.T, *lostShard)) {
+	InWorld(t, 16, 100, func(t *testing.T, w *World) {
+		l := &lostShard{World: w, members: slices.Clone(w.Peers), phone: w.Phone()}
+		l.laptop = w.LaptopOf(l.phone)
+		sortFromHomeOf(keyOf(w, as(l.phone)), l.members)
+		l.words = slices.DeleteFunc(Numbered("word", 200), func(word string) bool {
+			return !l.survives(shard.Word(word).Shard)
+		})
+		test(t, l)
+	})
+}
+
+func (l *lostShard) survives(s shard.Shard) bool {
+	at := s.Position()
+	return l.members[shardHolders+4].PlaceFrom(at) < l.members[shardHolders-1].PlaceFrom(at)
+}
+
+// lose kills the shard's holders and some devices, and has the operators accept that.
+func (l *lostShard) lose(devices ...*Peer) {
+	time.Sleep(Due)
+	for _, p := range append(devices, l.members[:shardHolders]...) {
+		l.Kill(p)
+	}
+	left := l.members[shardHolders:]
+	l.Peers = slices.Concat(left, slices.DeleteFunc(l.Peers, func(p *Peer) bool { return slices.Contains(left, p) }))
+	time.Sleep(2 * Due)
+	l.Retire(left, l.members[:shardHolders])
+	time.Sleep(time.Minute)
+	l.AcceptLoss(left)
+}
+
+func (l *lostShard) expectNothingUnder(words ...string) {
+	l.T.Helper()
+	time.Sleep(Due)
+	for _, word := range words {
+		l.ExpectShown(word)
+	}
+}
+
+func (l *lostShard) delete(p *Peer, id string) {
+	l.Eventually("the delete is saved", func() bool { return Must(p.Delete(l.Ctx, id, "")) == api.Saved })
+}
+
+func member(p *Peer) api.Peer { return p }
+
+func TestAPurgeReachesThePostsThatTheirAuthorsShardHasLost(t *testing.T) {
+	for name, as := range map[string]func(*Peer) api.Peer{"a member's": member, "an app's": App} {
+		t.Run(name, func(t *testing.T) {
+			beforeALoss(t, as, func(_ *testing.T, l *lostShard) {
+				for _, word := range l.words[:5] {
+					Must(as(l.phone).Publish(l.Ctx, api.Draft{Text: word}))
+				}
+				l.Drain(l.phone)
+				others := l.Save(l.members[shardHolders], api.Draft{Text: l.words[0]})
+				l.lose(l.phone)
+				l.Purge(as(l.laptop), api.Purge{All: true})
+				l.expectNothingUnder(l.words[1:5]...)
+				l.ExpectShown(l.words[0], others)
+			})
+		})
+	}
+}
+
+// The shard has also lost the purge in whose epoch the phone signs old dates, before the loss and after it.
+func TestAPurgeAfterALossTakesThePostsOfALostEpoch(t *testing.T) {
+	beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
+		old := time.Now().Add(-time.Hour)
+		l.Purge(l.phone, api.Purge{All: true})
+		l.Purge(l.phone, api.Purge{All: true})
+		l.Save(l.phone, api.Draft{Text: l.words[0], Time: old})
+		l.lose(l.phone)
+		l.Purge(l.laptop, api.Purge{All: true})
+		l.expectNothingUnder(l.words[0])
+		l.Start(l.phone)
+		l.Save(l.phone, api.Draft{Text: l.words[1], Time: old})
+		l.Kill(l.phone)
+		l.Purge(l.laptop, api.Purge{All: true})
+		l.expectNothingUnder(l.words[1])
+	})
+}
+
+func TestAnotherDeviceDeletesAndEditsWhatTheAuthorsShardHasLost(t *testing.T) {
+	beforeALoss(t, member, func(t *testing.T, l *lostShard) {
+		deleted, edited := l.Save(l.phone, api.Draft{Text: l.words[0]}), l.Save(l.phone, api.Draft{Text: l.words[1]})
+		editedElsewhere := l.Save(l.laptop, api.Draft{Text: l.words[2]})
+		Must(l.phone.Edit(l.Ctx, editedElsewhere.ID, api.Edit{Text: l.words[3]}))
+		Must(l.phone.SetProfile(l.Ctx, api.ProfileDraft{Username: l.survivingName()}))
+		l.Drain(l.phone)
+		Offline(l.phone, true)
+		unsent := l.Pend(l.phone, api.Draft{Text: "unsent"})
+		l.lose(l.phone)
+
+		_, err := api.Export(l.Ctx, l.laptop, "", io.Discard)
+		if err == nil || !strings.Contains(err.Error(), "lost posts from before") {
+			t.Errorf("an export under the gap: %v", err)
+		}
+		if _, err := l.laptop.Edit(l.Ctx, unsent.ID, api.Edit{Text: "never"}); !errors.Is(err, api.ErrNotFound) {
+			t.Errorf("the edit of a post that is nowhere: %v", err)
+		}
+		l.delete(l.laptop, deleted.ID)
+		l.delete(l.laptop, editedElsewhere.ID)
+		Must(l.laptop.Edit(l.Ctx, edited.ID, api.Edit{Text: l.words[4]}))
+		Must(l.laptop.RemoveProfile(l.Ctx, ""))
+		l.Drain(l.laptop)
+		l.expectNothingUnder(l.words[:4]...)
+		l.ExpectShown(l.words[4], edited)
+		if people := Must(l.Peers[0].People(l.Ctx, api.Request{Query: l.survivingName()})); len(people.Results) > 0 {
+			t.Errorf("the removed profile is found: %+v", people.Results)
+		}
+	})
+}
+
+func (l *lostShard) survivingName() string {
+	return slices.DeleteFunc(Numbered("heron", 200), func(name string) bool { return !l.survives(shard.Username(name).Shard) })[0]
+}
