@@ -29,8 +29,8 @@ type Write struct {
 
 // Prepared is a Write as bytes to sign. The app adds a plain Ed25519 signature of each message, in order, and submits it.
 type Prepared struct {
-	// Messages are the record, an edit's retraction, and the first time on a peer also its permit to go on with
-	// pending writes.
+	// Messages are the record, an edit's retraction or a post's request id, and the first time on a peer also its
+	// permit to go on with pending writes.
 	Messages   [][]byte `json:"messages"`
 	Signatures [][]byte `json:"signatures,omitempty"`
 	RequestID  string   `json:"request_id,omitempty"`

@@ -67,6 +67,9 @@ func (a *Account) Prepare(ctx context.Context, write api.Write) (prepared api.Pr
 	if record.IsEdit() {
 		prepared.Messages = append(prepared.Messages, record.Retraction().Signed(delegate.Network))
 	}
+	if write.Post != nil && write.Post.RequestID != "" {
+		prepared.Messages = append(prepared.Messages, requestMessage(delegate.Network, record, write.Post.RequestID))
+	}
 	if week := posting.WeekAt(a.clock.Now()); !permitted || delegate.PermitWeek() != week {
 		prepared.Messages = append(prepared.Messages, a.delegates.forWeek(key, week).PermitBytes())
 	}
@@ -182,7 +185,7 @@ func (a *Account) Verify(signed api.Prepared) (*posting.Record, error) {
 	if err != nil {
 		return nil, api.Errorf(api.ErrInvalid, "%w", err)
 	}
-	return record, nil
+	return record, a.checkRequestID(record, signed)
 }
 
 // HasTaken reports whether a signed write, or its request, is known to be pending or made.
