@@ -46,6 +46,6 @@ Forgetting them [had been built and removed](../bugs/disks/gateway-disk-fills-fo
 **Decision.** Each minute a gateway checks whether the profiles of keys that do not write there take over 32 MiB, and if so erases them. No bounded store can remember any number of keys,
 and the promise is to the app: that cannot rely on a gateway's memory anyway, so the module has always kept its own.
 
-**Cost.** A caller without such a memory can get an older version after an erasure: within 10 s of the newer one's saving, or in a flagged answer.
+**Cost.** A caller without such a memory could get an older version after an erasure: within 10 s of the newer one's saving, or in a flagged answer. [That is now fixed](../bugs/writes/gateway-shows-forgotten-profile.md).
 
 **Tests.** `TestTheProfilesThatAGatewayHasSeenDoNotFillItForGood`, "with a second gateway…" in `js/murmur.test.mjs`, `TestALapsedPermitTakesNoSlotFromAnAuthorWhoIsWriting`, `TestAGatewayWithNoRoomForARequestIDForgetsThoseOfAMonthAgo`.

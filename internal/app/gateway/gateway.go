@@ -37,8 +37,10 @@ type Peer interface {
 	HasRequest(post *posting.Record, requestID string) bool
 	// ForgetRequestIDs erases those whose posts are dated before a time, and counts the rest.
 	ForgetRequestIDs(before time.Time) (kept int)
-	// LimitProfiles forgets those of keys that do not write here, if they take more than so many bytes.
-	LimitProfiles(maxBytes int64)
+	// SurplusProfiles returns those of keys that do not write here, if they take more than so many bytes.
+	SurplusProfiles(maxBytes int64) []*posting.Record
+	// ForgetProfiles erases those of some versions that no later one has replaced.
+	ForgetProfiles([]*posting.Record)
 	// MakeRoom frees disk, and loses no pending write.
 	MakeRoom() error
 }

@@ -8,14 +8,18 @@ import (
 )
 
 const (
-	// maxProfileBytes is an eighth of the disk, of which they take up to twice as much.
+	// maxProfileBytes is an eighth of the disk, of which they take more for two minutes.
 	maxProfileBytes   = 32 << 20
 	limitProfileEvery = time.Minute
 )
 
 // limitProfiles keeps the profiles that callers' searches bring from filling the disk, until ctx ends.
 func limitProfiles(ctx context.Context, peer Peer, maxBytes int64) {
-	for async.Sleep(ctx, limitProfileEvery) {
-		peer.LimitProfiles(maxBytes)
+	for {
+		surplus := peer.SurplusProfiles(maxBytes)
+		if !async.Sleep(ctx, limitProfileEvery) { // in which those reach all of their holders
+			return
+		}
+		peer.ForgetProfiles(surplus)
 	}
 }

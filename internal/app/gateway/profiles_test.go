@@ -32,7 +32,7 @@ func TestTheProfilesThatAGatewayHasSeenDoNotFillItForGood(t *testing.T) {
 				t.Fatalf("profile %d is withheld, though there is room", i)
 			}
 		}
-		if peer.LimitProfiles(maxProfileBytes); shows(8) {
+		if peer.ForgetProfiles(peer.SurplusProfiles(maxProfileBytes)); shows(8) {
 			t.Fatal("it has forgotten profiles that were within their limit")
 		}
 		ctx, stop := context.WithTimeout(w.Ctx, limitProfileEvery+time.Second)

@@ -14,10 +14,13 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
 // namesakes reads a hundred shards for any search.
 type namesakes struct{ Peer }
+
+func (namesakes) SurplusProfiles(int64) []*posting.Record { return nil }
 
 func (namesakes) Search(context.Context, api.Request) (api.Answer[api.Post], error) {
 	return api.Answer[api.Post]{Shards: make([]api.ShardAnswer, 100)}, nil

@@ -50,7 +50,7 @@ func (r *Reader) People(ctx context.Context, request api.Request, me Me) (answer
 	cancel()
 	s.reads.Wait()
 
-	shown, all := r.show(start, s.page)
+	shown, all := r.show(start, s.page, !s.partial)
 	// A rename may have been seen since a pool took the old name.
 	shown = slices.DeleteFunc(shown, func(p *posting.Record) bool { _, ok := rankIn(s.lists, p); return !ok })
 	if s.unsure || !all {

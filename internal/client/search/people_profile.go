@@ -24,7 +24,7 @@ func (r *Reader) Profile(ctx context.Context, key posting.Key) (answer api.Answe
 	shown, all := []*posting.Record{}, true
 	if found != nil {
 		r.unlisted.Add(key, struct{}{}) // it may be a rename of a version that this peer never saw
-		shown, all = r.show(start, []*posting.Record{found})
+		shown, all = r.show(start, []*posting.Record{found}, covered.whole())
 	}
 	shown = slices.DeleteFunc(shown, (*posting.Record).IsRemoval)
 	async.Receive(within, noted)

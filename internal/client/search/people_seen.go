@@ -92,8 +92,14 @@ func (r *Reader) See(profiles []*posting.Record) (newest []*posting.Record, err 
 }
 
 // show is See for a search that began at start. If the disk is full or slow, it returns only the
-// versions that were on it already, and false.
-func (r *Reader) show(start time.Time, profiles []*posting.Record) (shown []*posting.Record, all bool) {
+// versions that were on it already, and false. isWhole says that the answer will not be flagged otherwise.
+func (r *Reader) show(start time.Time, profiles []*posting.Record, isWhole bool) (shown []*posting.Record, all bool) {
+	if !isWhole {
+		if safe := r.unforgotten(profiles); len(safe) < len(profiles) {
+			shown, _ = r.show(start, safe, true)
+			return shown, false
+		}
+	}
 	all = true
 	for _, p := range profiles {
 		seen := r.Seen(p.Author)
