@@ -149,6 +149,10 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 			fmt.Sprintf("Only %d of the %d replicas of the range from %.6f to %.6f have all of it. The others are copying it.",
 				short.Copies, short.Replicas, fraction(short.Lo), fraction(short.Hi)),
 			"Kill no peer, and remove no stopped peer's folder, until this has passed.")
+		at, migrating := n.replica.MigratingAt()
+		report(migrating, "migrating",
+			fmt.Sprintf("Searches for words are partial until old posts have their newer terms. That now waits for the range at %.6f.", fraction(at)),
+			"Wait. If that range's members have been off since the upgrade, start them, or accept their loss.")
 	}
 	if health.LostUntil != 0 {
 		problems = append(problems, lostPosts(health.LostUntil))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/ring"
@@ -23,7 +24,7 @@ import (
 // terms, and a side that has retired the rest saves on peers that are no replicas once those return. Its holders then
 // complete it, on slots that the author's gate lends.
 
-// completePause comes before each record, which leaves the upload to searches.
+// completePause is the time between two records that need writing, which leaves the upload to searches.
 // One takes about two seconds, so it needs completedAtOnce to keep that pace.
 const completePause, completedAtOnce = 500 * time.Millisecond, 4
 
@@ -66,18 +67,16 @@ func (p *Publisher) completeAll(ctx context.Context, left []holding, terms terms
 	}
 }
 
-// completeEach makes one try at each, from the next period on.
+// completeEach makes one try at each. Those that some term lacks wait for the next period, and then take turns.
 func (p *Publisher) completeEach(ctx context.Context, all []holding, terms termsOf) (completed, left []holding) {
-	p.awaitNextPeriod(ctx)
+	nextPeriod, turns := time.Now().Add(p.untilNextPeriod()), rate.NewLimiter(rate.Every(completePause), 1)
+	awaitTurn := func() bool { return async.Sleep(ctx, time.Until(nextPeriod)) && turns.Wait(ctx) == nil }
 	var tries errgroup.Group
 	tries.SetLimit(completedAtOnce)
 	done := make([]bool, len(all))
-	for i := range all {
-		if !async.Sleep(ctx, completePause) {
-			break
-		}
+	for i := 0; i < len(all) && ctx.Err() == nil; i++ {
 		tries.Go(func() error {
-			done[i] = p.complete(ctx, all[i], terms)
+			done[i] = p.isComplete(ctx, all[i], terms) || awaitTurn() && p.complete(ctx, all[i], terms)
 			return nil
 		})
 	}
@@ -93,8 +92,12 @@ func (p *Publisher) completeEach(ctx context.Context, all []holding, terms terms
 }
 
 func (p *Publisher) awaitNextPeriod(ctx context.Context) bool {
+	return async.Sleep(ctx, p.untilNextPeriod())
+}
+
+func (p *Publisher) untilNextPeriod() time.Duration {
 	now := p.Verifier.Now()
-	return async.Sleep(ctx, wire.PeriodEnd(wire.PeriodAt(now, p.Rules.Period), p.Rules.Period).Sub(now))
+	return wire.PeriodEnd(wire.PeriodAt(now, p.Rules.Period), p.Rules.Period).Sub(now)
 }
 
 func (p *Publisher) lastPeriod() uint64 { return p.period() - 1 }
@@ -103,6 +106,16 @@ func (p *Publisher) lastPeriod() uint64 { return p.period() - 1 }
 func (p *Publisher) awaitLoans(ctx context.Context) bool {
 	late := p.Verifier.Now().Sub(wire.PeriodEnd(p.lastPeriod(), p.Rules.Period)) > wire.AdmissionGrace*2/3
 	return !late || p.awaitNextPeriod(ctx)
+}
+
+// isComplete reports whether a stored record is saved under all of some terms.
+func (p *Publisher) isComplete(ctx context.Context, h holding, terms termsOf) bool {
+	record := store.Peek(p.Store, h.recordIn)
+	if record == nil {
+		return false
+	}
+	_, lacking := p.survey(ctx, record, h.after(terms(record)))
+	return len(lacking) == 0
 }
 
 // complete makes one try at a stored record, and reports whether it needs no other. It keeps nothing in the outbox.

@@ -172,7 +172,7 @@ func (j *job) awaitsNewParts() bool {
 	return err != nil || !withdrawn
 }
 
-// respelledAtOnce is about five minutes' work, which a restart may make a peer repeat.
+// respelledAtOnce bounds the posts that a restart may make a peer look at again.
 const respelledAtOnce = 512
 
 // Respell makes one try at writing some stored posts to their late terms, and returns those that need no other.

@@ -72,6 +72,8 @@ const (
 	LateCopyPrefix = "late-copy/"
 	// Migration is absent from the first four releases' stores, "owed" during the migration, and empty afterwards.
 	Migration = "replica/late-noted"
+	// OldPostsHeld lists, during the migration, the spans in which the store has all the old posts.
+	OldPostsHeld = "replica/old-posts-held"
 )
 
 // A member's writes and searches. A key that ends in a slash is a prefix.

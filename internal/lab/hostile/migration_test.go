@@ -3,11 +3,14 @@ package hostile
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
+	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 )
 
@@ -37,6 +40,30 @@ func TestTheMigrationGoesOnWithoutTwoHolders(t *testing.T) {
 func TestTheMigrationWaitsForARangeWhoseHoldersAreAway(t *testing.T) {
 	simulate(t, 30, func(w *world) {
 		w.check(upgradeWithoutSomeHolders(w, overlay.RoutePeers))
+	})
+}
+
+// A post that was saved just before the upgrade is on its three replicas alone.
+func TestTheMigrationWaitsForThreeHoldersThatMissTheUpgrade(t *testing.T) {
+	simulate(t, 30, func(w *world) {
+		w.rules.Rate, w.rules.Period = 4, time.Minute
+		post, near := w.plantFirstRelease(1, 0)[0], w.from(w.writersShard().Home)
+		key := (&shard.Entry{Shard: w.writersShard(), Record: post}).Key()
+		for _, d := range near[3:] {
+			w.check(d.store.Update(func(tx store.Writer) error { return tx.Delete(store.Postings, key[:]) }))
+		}
+		setState(near[:3], simnet.Asleep)
+		w.start()
+		time.Sleep(3 * time.Minute)
+		if found, partial := w.search(w.reader, "obrien"); !partial && len(found) == 0 {
+			w.Fatal("a whole answer lacks the post")
+		}
+		isMigrating := func(p api.Problem) bool { return p.Code == "migrating" }
+		if !slices.ContainsFunc(must(near[20].Status(w.ctx)).Problems, isMigrating) {
+			w.Error("status does not say why words are flagged")
+		}
+		setState(near[:3], simnet.Awake)
+		w.expectFlagUntilFound("obrien", 1, 4*time.Minute)
 	})
 }
 
@@ -73,7 +100,7 @@ func TestTheMigrationEndsBesideAnAuthorAtTheFullRate(t *testing.T) {
 }
 
 // migrateAfterDeaths asks for a word that has no voter among the dead.
-func migrateAfterDeaths(w *world, dead int) error {
+func migrateAfterDeaths(w *world, dead, restarted int) error {
 	w.rules.Rate, w.rules.Period = 30, time.Minute
 	w.plantFirstRelease(1, 0)
 	near, far := w.from(w.writersShard().Home), word
@@ -84,14 +111,38 @@ func migrateAfterDeaths(w *world, dead int) error {
 	for _, d := range near[:dead] {
 		d.host.Unplug()
 	}
+	for _, d := range near[dead:][:restarted] {
+		w.restart(d)
+		time.Sleep(8 * time.Second)
+	}
 	return awaitMigration(w, far, func() {})
 }
 
 func TestTheMigrationEndsAfterTwoDeaths(t *testing.T) {
-	simulate(t, 16, func(w *world) { w.check(migrateAfterDeaths(w, 2)) })
+	simulate(t, 16, func(w *world) { w.check(migrateAfterDeaths(w, 2, 0)) })
 }
 
 // A gate lends nothing while the author's shard is flagged.
 func TestTheMigrationEndsAfterThreeDeaths(t *testing.T) {
-	simulate(t, 16, func(w *world) { w.check(migrateAfterDeaths(w, 3)) })
+	simulate(t, 16, func(w *world) { w.check(migrateAfterDeaths(w, 3, 0)) })
+}
+
+func TestTheMigrationEndsAfterThreeDeathsThoughTheSurvivorsRestart(t *testing.T) {
+	simulate(t, 16, func(w *world) { w.check(migrateAfterDeaths(w, 3, 5)) })
+}
+
+func TestOldPostsThatHaveTheirTermsCostTheMigrationNoPause(t *testing.T) {
+	simulate(t, 5, func(w *world) {
+		w.rules.Rate, w.rules.Period = 30, time.Minute
+		for _, post := range w.plantFirstRelease(400, 0) {
+			for _, term := range shard.LateTermsOf(post) {
+				w.plant(w.members, shard.Entry{Shard: term.Shard, Record: post})
+			}
+		}
+		w.start()
+		time.Sleep(90 * time.Second)
+		if _, partial := w.search(w.reader, "ferry"); partial {
+			w.Error("words are still flagged, with nothing to write")
+		}
+	})
 }

@@ -37,8 +37,8 @@ type migration struct {
 	joined atomic.Bool
 	// listed says that the store's old posts have their notes.
 	listed atomic.Bool
-	// inherited is the first window of a run that began on an earlier release's store. It has all the old posts there.
-	inherited atomic.Pointer[spans]
+	// held is where the peer's copy has been whole since the upgrade, and so has all the old posts, whatever is lost later.
+	held atomic.Pointer[spans]
 	// ahead is the length of the ring after this peer's place that is known to be migrated.
 	ahead atomic.Uint64
 	// begun, late and unchecked wake the workers for the migration itself and for the two kinds of note.
@@ -47,11 +47,9 @@ type migration struct {
 
 func newMigration(s store.Store) *migration {
 	m := &migration{begun: async.NewSignal(), late: async.NewSignal(), unchecked: async.NewSignal()}
+	m.held.Store(new(store.Peek(s, spansUnder(metakey.OldPostsHeld))))
 	m.active.Store(store.Peek(s, func(tx store.Reader) bool {
 		state := tx.Get(store.Meta, []byte(metakey.Migration))
-		if state != nil {
-			m.inherited.Store(new(spans))
-		}
 		return state == nil || len(state) > 0 || len(tx.Get(store.Meta, []byte(metakey.OthersCards))) > 0 || owesMigration(tx)
 	}))
 	return m
@@ -63,7 +61,7 @@ func (m *migration) isNewcomer() bool { return m.joined.Load() && m.active.Load(
 // MarkMigrated is part of the update that makes a new peer.
 func MarkMigrated(w store.Writer) error {
 	return cmp.Or(w.Put(store.Meta, []byte(metakey.Migration), []byte{}),
-		w.Delete(store.Meta, []byte(metakey.OthersCards)))
+		w.Delete(store.Meta, []byte(metakey.OthersCards)), w.Delete(store.Meta, []byte(metakey.OldPostsHeld)))
 }
 
 func markMigrating(w store.Writer) error {
@@ -121,9 +119,7 @@ func (r *Replica) migrate() {
 // advanceMigration takes the next step, and reports whether that has brought it further.
 func (r *Replica) advanceMigration() bool {
 	m := r.migration
-	if window := r.table.Load().spans(); len(window) > 0 {
-		m.inherited.CompareAndSwap(nil, &window)
-	}
+	r.noteOldPostsHeld()
 	ahead := ring.Position(m.ahead.Load())
 	switch self, _ := r.Overlay.Self(); {
 	case !m.listed.Load():
@@ -136,6 +132,7 @@ func (r *Replica) advanceMigration() bool {
 		m.active.Store(false)
 		m.listed.Store(false)
 		m.ahead.Store(0)
+		m.held.Store(new(spans))
 		return true
 	case !r.Overlay.IsMember() || r.Overlay.Standing().Level != standing.Whole: // its table may lack many holders
 		return false
@@ -177,21 +174,34 @@ func (r *Replica) serveMigrated(_ context.Context, _ peerid.Peer, from ring.Posi
 			return wholeRing, nil
 		case owes || err != nil || !m.listed.Load():
 			return 0, err
-		case member.ID == r.self && r.hasOldPostsOf(ring.Arc{From: from - 1, To: member.Pos}):
+		case member.ID == r.self && m.hasOldPostsOf(spansOf(ring.Arc{From: from - 1, To: member.Pos})...):
 			return own + min(ring.Position(m.ahead.Load()), wholeRing-own), nil
 		}
 	}
 	return 0, nil
 }
 
-// hasOldPostsOf reports false if a part of an arc is new to this peer and may lack posts, as after its holders were
-// lost. Their posts may belong under any word, so the migration waits for them, or until the loss is accepted.
-func (r *Replica) hasOldPostsOf(arc ring.Arc) bool {
-	copied := spansOf(arc)
-	if inherited := r.migration.inherited.Load(); inherited != nil {
-		copied = copied.minus(*inherited...)
+// noteOldPostsHeld brings migration.held up to date. The posts that a range has lost may belong under any word, so the
+// migration waits for one that has not been whole since the upgrade, until its loss is accepted.
+func (r *Replica) noteOldPostsHeld() {
+	t, before := r.table.Load(), *r.migration.held.Load()
+	whole := t.spansWhere(func(s *stretch) bool { return r.RoleAt(s.Hi).Copy.IsWholeOrAccepted() })
+	held := before.within(t.spans()).plus(whole...)
+	if slices.Equal(held, before) {
+		return
 	}
-	return !slices.ContainsFunc(r.table.Load().stretches, func(s stretch) bool {
-		return copied.overlaps(s.span) && !r.RoleAt(s.Hi).Copy.IsWholeOrAccepted()
+	r.migration.held.Store(&held)
+	_ = store.UpdateFromReserve(r.Store, func(w store.Writer) error { // or the next run waits to be whole again
+		return store.PutCBOR(w, store.Meta, []byte(metakey.OldPostsHeld), held)
 	})
+}
+
+func (m *migration) hasOldPostsOf(parts ...span) bool {
+	return len(spans(parts).minus(*m.held.Load()...)) == 0
+}
+
+// MigratingAt returns the position whose replicas have yet to say that they are done, while words are flagged.
+func (r *Replica) MigratingAt() (at ring.Position, active bool) {
+	self, _ := r.Overlay.Self()
+	return self.Pos + 1 + ring.Position(r.migration.ahead.Load()), r.migration.active.Load()
 }

@@ -11,9 +11,14 @@ import (
 // What returners bring under one term may lack its others, whose own holders have not returned. The returners see it
 // held and do no more, so the replica that copies it keeps that duty on its disk.
 
-func unrestoredIn(tx store.Reader) (noted spans) {
-	_ = cbor.Unmarshal(tx.Get(store.Meta, []byte(metakey.Unrestored)), &noted) // there is mostly no note
-	return noted
+var unrestoredIn = spansUnder(metakey.Unrestored)
+
+// spansUnder returns what reads a note of some spans.
+func spansUnder(key string) func(store.Reader) spans {
+	return func(tx store.Reader) (noted spans) {
+		_ = cbor.Unmarshal(tx.Get(store.Meta, []byte(key)), &noted) // there is mostly no note
+		return noted
+	}
 }
 
 // noteUnrestored comes before the first record is copied to some spans.

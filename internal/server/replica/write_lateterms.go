@@ -144,7 +144,9 @@ func (r *Replica) addLateTerms(ctx context.Context, keys []shard.Key) (done []sh
 func (r *Replica) keepOldPosts(entries []shard.Entry, bulk bool) error {
 	var late []shard.Key
 	for i := range entries {
-		if e := &entries[i]; r.migration.active.Load() && hasLateTerms(e) {
+		// One that comes once all the old posts are here is none of them, and must not prolong the migration.
+		e, at := &entries[i], entries[i].Shard.Position()
+		if r.migration.active.Load() && hasLateTerms(e) && !r.migration.hasOldPostsOf(span{Lo: at, Hi: at}) {
 			late = append(late, e.Key())
 		}
 	}
