@@ -88,10 +88,35 @@ func (w *Heat) Saw(watch Watch, sight Sight, now time.Time) (propose []shard.Han
 
 // Arrivals are the times at which a lane's latest posts came to one of its replicas. To count them by their dates would
 // make a lane look the cooler the further its writers have fallen behind.
-type Arrivals struct{ times []time.Duration }
+type Arrivals struct {
+	times []time.Duration
+	// opened is when the first came.
+	opened *time.Duration
+}
 
-// Note counts a post.
-func (a *Arrivals) Note(now time.Duration) {
+// Note counts a post that has come by any way, unless it is older than the lane. A home drains the posts of many
+// seconds within a few, which would pass for a flare.
+func (a *Arrivals) Note(age, now time.Duration) {
+	if !a.predates(age, now) {
+		a.add(now)
+	}
+}
+
+// NoteHeldUp counts one that Note has left out, since its own writer has brought it.
+func (a *Arrivals) NoteHeldUp(age, now time.Duration) {
+	if a.predates(age, now) {
+		a.add(now)
+	}
+}
+
+func (a *Arrivals) predates(age, now time.Duration) bool {
+	if a.opened == nil {
+		a.opened = new(now)
+	}
+	return now-age < *a.opened
+}
+
+func (a *Arrivals) add(now time.Duration) {
 	a.times = append(a.times[len(a.times)-a.Within(WatchEvery, now):], now)
 }
 
