@@ -150,7 +150,8 @@ func TestAStreamPassesOnAnEditWithTheDateOfTheLast(t *testing.T) {
 		return api.Event{Kind: kind, Post: api.Post{ID: "a", Text: text, Edited: time.Unix(1, 0)}}
 	}
 	stream := []api.Event{version(api.EventPost, "first"), version(api.EventEdited, "second")}
-	if sent := followFor(t, &restartingPeer{streams: [][]api.Event{stream}}, time.Minute); !strings.Contains(sent, "second") {
+	sent := followFor(t, &restartingPeer{streams: [][]api.Event{stream}}, time.Minute)
+	if !strings.Contains(sent, "second") {
 		t.Errorf("it sent %q", sent)
 	}
 }

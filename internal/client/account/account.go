@@ -6,7 +6,6 @@ import (
 	"context"
 	"io"
 	"sync"
-	"time"
 
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/network"
@@ -42,7 +41,7 @@ type Account struct {
 	submitters  submitters
 	purges      purges
 	muted       mutedKeys
-	listReads   listReads
+	muteLists   *follows.Lists
 	listChanges listChanges
 	follows     *follows.Lists
 	// withdrawals has the IDs of those that are waiting to be cleared up after.
@@ -62,11 +61,11 @@ func Open(cfg Config) (*Account, error) {
 	a := &Account{
 		store: cfg.Store, rules: cfg.Rules, clock: cfg.Clock, keyring: keyring, submitters: newSubmitters(),
 		delegates:   delegates{store: cfg.Store, network: cfg.Rules.ID(), seed: cfg.PeerSeed},
-		listReads:   listReads{began: map[posting.Key]time.Time{}},
 		listChanges: listChanges{latest: map[setName]*listChange{}},
 	}
 	a.ctx = a.chores.Open()
 	a.follows = follows.New(a.ctx, &a.chores, a.readFollows, a.uploadBacklog)
+	a.muteLists = a.newMuteLists()
 	if err := publish.ResumeTime(a.store, a.clock); err != nil {
 		return nil, err
 	}

@@ -3,10 +3,10 @@ package account
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/client/follows"
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
@@ -17,39 +17,39 @@ const (
 	maxLists = 32
 )
 
-// listReads are the reads of followed lists that go on beside searches.
-type listReads struct {
-	mu    sync.Mutex
-	began map[posting.Key]time.Time
+func (a *Account) newMuteLists() *follows.Lists {
+	read := func(ctx context.Context, publisher posting.Key) (follows.Copy, error) {
+		return a.readList(ctx, setName{publisher, api.MuteListLabel})
+	}
+	lists := follows.New(a.ctx, &a.chores, read, a.uploadBacklog)
+	lists.Renewed = a.renewList
+	return lists
 }
 
 // rereadLists starts to read the lists that are old. One that cannot be read whole stays as it was.
 func (a *Account) rereadLists(publishers keySet) {
-	l := &a.listReads
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	for _, publisher := range publishers {
-		if time.Since(l.began[publisher]) < listLasts {
-			continue
-		}
-		l.began[publisher] = time.Now()
-		a.chores.TryGo(func() {
-			if list, err := a.readList(a.ctx, setName{publisher, api.MuteListLabel}); err == nil {
-				a.renewList(publisher, list.Keys)
-			}
-		})
+		a.muteLists.Renew(publisher, listLasts)
 	}
 }
 
-// renewList replaces the copy of a list, if anybody follows that.
-func (a *Account) renewList(publisher posting.Key, keys keySet) {
-	if slices.Equal(keys, a.muteBook().Lists[publisher]) {
+// renewList puts the newest copy of a list into the book, if anybody follows it.
+func (a *Account) renewList(publisher posting.Key) {
+	kept, followed := a.muteBook().Lists[publisher]
+	if !followed || slices.Equal(kept, a.muteLists.Newest(publisher).Keys) {
 		return
 	}
 	_ = a.changeMutes(func(book *muteBook) error { // the next read tries again
-		book.Lists[publisher] = keys
+		a.enterList(book, publisher)
 		return nil
 	})
+}
+
+// enterList is part of a change of the book, so whichever change comes last has the newest copy.
+func (a *Account) enterList(book *muteBook, publisher posting.Key) {
+	if newest := a.muteLists.Newest(publisher); !newest.AsOf.IsZero() {
+		book.Lists[publisher] = newest.Keys
+	}
 }
 
 func (a *Account) followMutes(ctx context.Context, as, hexKey string, follow bool) (list api.MuteList, err error) {
@@ -58,12 +58,12 @@ func (a *Account) followMutes(ctx context.Context, as, hexKey string, follow boo
 		return list, err
 	}
 	var keys keySet
+	a.muteLists.Forget(publisher) // its publisher may have just changed it on this peer
 	if follow {
-		read, err := a.readList(ctx, setName{publisher, api.MuteListLabel})
-		if keys = read.Keys; err != nil {
+		if keys, err = a.muteLists.Get(ctx, publisher); err != nil {
 			return list, err
 		} else if len(keys) == 0 {
-			a.renewList(publisher, nil)
+			a.renewList(publisher)
 			return list, api.Errorf(api.ErrNotFound, "that key has published no list of mutes")
 		}
 	}
@@ -74,7 +74,8 @@ func (a *Account) followMutes(ctx context.Context, as, hexKey string, follow boo
 		if err != nil || !follow {
 			return err
 		}
-		if book.Lists[publisher] = keys; len(book.Lists) > maxLists {
+		book.Lists[publisher] = keys
+		if a.enterList(book, publisher); len(book.Lists) > maxLists {
 			return api.Errorf(api.ErrInvalid, "a peer's identities follow at most %d lists", maxLists)
 		}
 		list = book.listFor(owner, publisher)

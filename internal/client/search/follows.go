@@ -14,7 +14,7 @@ import (
 const (
 	// following is the entry for from:following among the bearers of usernames. No username is empty.
 	following = ""
-	// idleAge is that at which a copy of the viewer's follows is read again, by a resting stream. It is to show a change within a minute.
+	// idleAge is that at which a resting stream reads the viewer's follows again, to show a change within a minute.
 	idleAge = time.Minute - pageEvery - Deadline
 )
 

@@ -56,6 +56,7 @@ func (w *watch) takeRevised(later *posting.Record, from finding) {
 	}
 	w.given[id], w.left[id] = false, true
 	delete(w.held, id)
-	w.noteVersion(&posting.Record{Kind: posting.Tombstone, ID: id, Revision: later.Revision}) // which the edit itself follows
+	// The edit follows its retraction, so it is given if it turns out to match.
+	w.noteVersion(&posting.Record{Kind: posting.Tombstone, ID: id, Revision: later.Revision})
 	w.events = append(w.events, api.Event{Kind: api.EventDeleted, ID: id.String(), Edited: true})
 }

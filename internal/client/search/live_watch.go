@@ -48,7 +48,7 @@ type watch struct {
 
 	// given has the IDs that were given, with false for those that were then deleted.
 	given map[posting.ID]bool
-	// left has those that an edit has made no match, and edits the last version that it has told of, unless that was the first.
+	// left has those that an edit has made no match, and edits the last version it told of, unless that was the first.
 	left  map[posting.ID]bool
 	edits map[posting.ID]*posting.Record
 	// leaving has the time since which a post has seemed to be no match, for as long as it has a hint.

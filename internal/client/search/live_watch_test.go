@@ -33,7 +33,12 @@ type stage struct {
 func newStage(t *testing.T) *stage {
 	s := &stage{T: t, now: noon}
 	s.logged.from = shard.Top()
-	s.watch = newWatch(func() time.Time { s.now = s.now.Add(s.tick); return s.now }, func(r *posting.Record) api.Post { return api.Post{ID: r.ID.String(), Text: r.Text, Time: r.ID.Time()} }, s.answer)
+	now := func() time.Time {
+		s.now = s.now.Add(s.tick)
+		return s.now
+	}
+	postOf := func(r *posting.Record) api.Post { return api.Post{ID: r.ID.String(), Text: r.Text, Time: r.ID.Time()} }
+	s.watch = newWatch(now, postOf, s.answer)
 	return s
 }
 

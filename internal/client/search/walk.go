@@ -19,7 +19,7 @@ import (
 // maxAhead bounds the results that a cursor names. Beyond it, a walk goes on below them, and is flagged to its end.
 const maxAhead = 400
 
-// fingerprint is a hash of a post's whole ID. No part of that would do, since an edit names its date and its end freely.
+// fingerprint is a hash of a post's whole ID. No part would do, since an edit names its date and its end freely.
 type fingerprint [9]byte
 
 func fingerprintOf(id posting.ID) fingerprint {

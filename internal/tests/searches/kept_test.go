@@ -87,7 +87,8 @@ func TestWhatIsKeptOfOldPagesLastsOnlyForTheRestOfTheirTenSeconds(t *testing.T) 
 		Must(author.Delete(w.Ctx, posts[0].ID, ""))
 		Must(author.SetFollowed(w.Ctx, "", ana, true))
 		time.Sleep(10*time.Second - age)
-		if got := Must(reader.Trending(w.Ctx, api.Request{})); fmt.Sprint(got.Results, got.Partial) != "[{#regatta 2 1}] false" {
+		got := Must(reader.Trending(w.Ctx, api.Request{}))
+		if fmt.Sprint(got.Results, got.Partial) != "[{#regatta 2 1}] false" {
 			t.Errorf("the trends are %v, partial %t", got.Results, got.Partial)
 		}
 		expectFollows(w, reader, key, ana)
@@ -146,5 +147,36 @@ func TestASearchForPeopleGoesByCurrentFollows(t *testing.T) {
 		time.Sleep(Due)
 		expectStarred(w, phone, ann, "anna annie annabel partial")
 		expectStarred(w, phone, api.Request{Query: "zed"}, "")
+	})
+}
+
+func TestAnOlderReadOfAFollowedListDoesNotReplaceANewer(t *testing.T) {
+	InWorld(t, 6, 10000, func(_ *testing.T, w *World) {
+		var heldUntil atomic.Pointer[time.Time]
+		w.InterceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
+			reply, err := next()
+			if _, isRead := request.(wire.Request[wire.Read]); isRead && heldUntil.Load() != nil {
+				time.Sleep(time.Until(*heldUntil.Load()))
+			}
+			return reply, err
+		})
+		publisher, follower := w.Peers[0], w.Phone()
+		ana, bob := speak(w, w.Peers[1]), speak(w, w.Peers[2])
+		publish := func(key string) string {
+			Must(0, publisher.SetMuted(w.Ctx, key, true))
+			return Must(publisher.PublishMutes(w.Ctx, "", true)).Key
+		}
+		list := publish(ana)
+		Must(follower.FollowMutes(w.Ctx, "", list, true))
+		time.Sleep(2 * time.Minute)
+
+		heldUntil.Store(new(time.Now().Add(1200 * time.Millisecond)))
+		follower.Hides(api.Request{})(posting.Key{}) // which has it read again
+		time.Sleep(700 * time.Millisecond)
+		heldUntil.Store(nil)
+		publish(bob)
+		Must(follower.FollowMutes(w.Ctx, "", list, true))
+		time.Sleep(Due)
+		expectHeard(w, follower, api.Request{})
 	})
 }

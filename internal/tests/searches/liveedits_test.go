@@ -109,7 +109,8 @@ func TestAStreamTakesBackTheEditedPostOfAnAuthorThatItNoLongerShows(t *testing.T
 		Must(w.Peers[0].SetProfile(w.Ctx, api.ProfileDraft{Username: map[bool]string{false: "ana", true: "bot"}[out]}))
 	}
 	for query, change := range map[string]change{
-		"from:following": follow, "from:@ana": rename, "number -from:@bot": rename, "number": mute, "from:@ana from:@bot": mute,
+		"from:following": follow, "from:@ana": rename, "number -from:@bot": rename,
+		"number": mute, "from:@ana from:@bot": mute,
 	} {
 		t.Run(query, func(t *testing.T) {
 			InWorld(t, 6, 1000, func(t *testing.T, w *World) {

@@ -90,7 +90,7 @@ func TestALiveSearchWithNoNewsIsCheapAndStillPrompt(t *testing.T) {
 
 // A pass over so many posts takes several turns.
 func TestARestingStreamOfManyPostsGoesOnRestingAndTakesInAFollow(t *testing.T) {
-	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+	InWorld(t, 6, 10000, func(_ *testing.T, w *World) {
 		ana, bob, phone := w.Peers[0], w.Peers[1], w.Phone()
 		follow := func(p *Peer) { Must(phone.SetFollowed(w.Ctx, "", Must(p.Identities(w.Ctx))[0].Key, true)) }
 		w.Save(ana, api.Draft{Text: "first"})
