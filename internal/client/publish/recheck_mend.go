@@ -38,12 +38,12 @@ func (p *Publisher) mend(ctx context.Context, c *check, record *posting.Record, 
 	if p.hasTask(record.ID) || record.Kind == posting.Post && p.Barred(record) != nil {
 		return unmended
 	}
-	asked := j.ask(record, p.period(), nil)
-	if asked.superseded() || lacked(asked.err) && p.isDeletedAt(ctx, c.Plan.Sites, record) {
-		return superseded
-	}
 	found = maps.Clone(found)
 	maps.DeleteFunc(found, func(i int, f recheck.Finding) bool { return f == recheck.Held && c.Plan.IsCard(i) })
+	asked := j.ask(record, p.period(), nil)
+	if asked.superseded() || lacked(asked.err) && p.isDeletedAt(ctx, c.Plan.Sites, record) {
+		return p.catchUp(ctx, record, asked.cutoff, slices.Contains(slices.Collect(maps.Values(found)), recheck.Held))
+	}
 	lacking := recheck.ToMend(found, j.deletableElsewhere())
 	if len(lacking) == 0 && errors.Is(asked.err, errNoSuchPost) && c.Plan.IsLost(found) && j.askAboutLoss() {
 		return superseded
