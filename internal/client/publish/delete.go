@@ -18,13 +18,14 @@ func (p *Publisher) Tombstone(ctx context.Context, author posting.Signer, id pos
 		return nil, api.Errorf(api.ErrForbidden, "the post is another identity's")
 	}
 	tombstone, err := author.Tombstone(id)
-	if err != nil || id.IsCutoff() || errors.Is(p.Verifier.Verify(tombstone), posting.ErrFuture) && p.isSurelyNoPost(ctx, tombstone) {
+	if err != nil || id.IsCutoff() ||
+		errors.Is(p.Verifier.Verify(tombstone), posting.ErrFuture) && p.isSurelyNoPost(ctx, tombstone) {
 		return nil, errNoSuchPost
 	}
 	return tombstone, nil
 }
 
-// isSurelyNoPost is for a tombstone that no replica would rule on yet. Its date proves nothing, since clocks can go back.
+// isSurelyNoPost is for a tombstone that no replica would rule on yet. Its date proves nothing, as clocks can go back.
 func (p *Publisher) isSurelyNoPost(ctx context.Context, tombstone *posting.Record) bool {
 	if _, err := p.Receipt(tombstone.ID); !errors.Is(err, api.ErrNotFound) {
 		return false

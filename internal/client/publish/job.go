@@ -51,7 +51,8 @@ type job struct {
 	imported bool
 	// justRead is the network's version of a profile, for an edit's first attempt.
 	justRead *posting.Record
-	intake
+	// submitted is when this job's request came, by the lease clock. It is long ago for one resumed from the outbox.
+	submitted time.Duration
 	// inTouch is like vigil, but counts calls at the gate too.
 	vigil, inTouch vigil
 	// unsent is the post of a delete that ends without a tombstone.
@@ -97,11 +98,3 @@ type job struct {
 	hasPass bool
 	atGate  api.Obstacle
 }
-
-// intake is when a write was accepted. It does not outlast a restart.
-type intake struct {
-	// submitted is by the lease clock, and so long ago after a restart. stepped is the clock's Stepped as of then.
-	submitted, stepped time.Duration
-}
-
-func (p *Publisher) intakeNow() intake { return intake{p.Clock.Elapsed(), p.Clock.Stepped()} }

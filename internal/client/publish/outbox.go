@@ -65,7 +65,7 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 	}
 	j := p.newJob(key, t, record)
 	j.overCount, j.alongside, j.unheardOf = overCount, alongside, origin.New && record.Kind == posting.Post
-	j.justRead, j.intake, j.imported = origin.current, p.intakeNow(), origin.Imported
+	j.justRead, j.submitted, j.imported = origin.current, p.Clock.Elapsed(), origin.Imported
 	// A purge of any age deletes a post that is dated before it.
 	isBackdated := now.Sub(record.ID.Time()) > api.PurgeSettles
 	j.vigil, j.inTouch = vigil{last: j.submitted, broken: isBackdated}, vigil{last: j.submitted}
@@ -156,9 +156,6 @@ func (p *Publisher) resumeTask(key []byte, t task, record *posting.Record) {
 	}
 	j := p.newJob(key, t, record)
 	j.inOutbox.Store(true)
-	if at, ok := p.signedAnew.Load(string(key)); ok {
-		j.intake, _ = at.(intake)
-	}
 	j.vigil.broken = true
 	j.counted = t.Slot.Period // replicas may hold its claim from before a restart
 	p.start(j)
@@ -200,8 +197,8 @@ func (p *Publisher) wake(own bool) {
 	})
 }
 
-// halt stops the publishing of a post until resume, and returns its task if it is still in the outbox.
-func (p *Publisher) halt(id posting.ID) (halted task, ok bool) {
+// halt stops the publishing of a post until resume, and leaves its tasks in the outbox.
+func (p *Publisher) halt(id posting.ID) {
 	var stopping []*job
 	p.mu.Lock()
 	p.halted[id]++
@@ -212,11 +209,6 @@ func (p *Publisher) halt(id posting.ID) (halted task, ok bool) {
 	}
 	p.mu.Unlock()
 	stopAll(stopping)
-	_ = p.tasks(id, func(t task, record *posting.Record) bool { // a failed store also fails the tombstone
-		halted, ok = t, record.Kind == posting.Post
-		return !ok
-	})
-	return halted, ok
 }
 
 // stopAll ends jobs, and leaves their tasks in the outbox.

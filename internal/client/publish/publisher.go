@@ -91,8 +91,6 @@ type Publisher struct {
 	begun       uint64
 	// halted counts the deletes that are about to replace a post's task.
 	halted map[posting.ID]int
-	// signedAnew has the intake of each confirmed edit, by its task's key, until its job has begun.
-	signedAnew sync.Map
 	// lastStamp keeps the posts of this peer apart in time.
 	lastStamp time.Time
 	// endWatch stops the looks for recalls, if any have begun.

@@ -72,7 +72,7 @@ func TestAnOfflineEditGetsItsTrueDateThoughADeleteWasCancelled(t *testing.T) {
 }
 
 func TestACancelledDeleteGivesEveryEditBack(t *testing.T) {
-	bothWays(t, "restarts", func(t *testing.T, w *World, restarts bool) {
+	bothWays(t, "restarts", func(_ *testing.T, w *World, restarts bool) {
 		phone := w.Phone()
 		post := w.Save(phone, api.Draft{Text: "ferry nine"})
 		w.RestartOffline(phone, 0)

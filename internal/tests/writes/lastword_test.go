@@ -45,7 +45,8 @@ func (c *corrector) lastWords() map[string]string {
 
 func (c *corrector) act(step int) {
 	device, id := oneOf(c.devices...), oneOf(c.ids...)
-	kind := oneOf("edit", "edit", "edit", "edit", "again", "cancel", "cancel", "link", "link", "restart", "restart", "rare")
+	kind := oneOf("edit", "edit", "edit", "edit", "again", "cancel", "cancel",
+		"link", "link", "restart", "restart", "rare")
 	if kind == "rare" {
 		kind = oneOf("delete", "member")
 	}
