@@ -13,9 +13,15 @@ var ErrLastCopy = errors.New("the peer has stopped, but may have the last copy o
 
 // Shutdown closes the peer once the others can spare it, or when ctx ends. It may return ErrLastCopy.
 func (n *Node) Shutdown(ctx context.Context) error {
-	if n.replica != nil && ctx.Err() == nil &&
-		n.client.Overlay.Linger(ctx, n.replica.Duties) && n.cfg.Store.Count(store.Postings) > 0 {
+	if ctx.Err() == nil && n.takesLastCopy(ctx) {
 		return errors.Join(ErrLastCopy, n.Close())
 	}
 	return n.Close()
+}
+
+func (n *Node) takesLastCopy(ctx context.Context) bool {
+	if n.replica != nil {
+		return n.client.Overlay.Linger(ctx, n.replica.Duties) && n.cfg.Store.Count(store.Postings) > 0
+	}
+	return n.retiree != nil && n.retiree.MayHaveLastCopy(ctx)
 }

@@ -27,7 +27,7 @@ func (n *Node) stop() error {
 	stop("chores", true, func() { n.chores.Close() })
 	stop("account", n.Account != nil, func() { n.Account.Close() })
 	stop("trials", n.court != nil, n.court.Close)
-	stop("former shards", n.endRetiring != nil, n.endRetiring)
+	stop("former shards", n.retiree != nil, n.retiree.Close)
 	stop("shards", n.replica != nil, n.replica.Close)
 	stop("map of heavy terms", n.heavy != nil, n.heavy.Close)
 	stop("notices", n.crier != nil, n.crier.Close)

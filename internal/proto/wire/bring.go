@@ -28,6 +28,9 @@ type Bring struct {
 	Returning bool `cbor:"3,keyasint,omitzero"`
 	// Alibis are those of the members of its side that are missing.
 	Alibis []Alibi `cbor:"4,keyasint,omitzero"`
+	// Checking says that the caller only asks whether its copy is needed. A whole replica then compares nothing:
+	// what it lacks was never saved, or has moved on.
+	Checking bool `cbor:"5,keyasint,omitzero"`
 }
 
 // Brought is a replica's answer to a Bring.
@@ -35,6 +38,6 @@ type Brought struct {
 	// Done says that it now holds all of the caller's entries, or later versions, except in Lacking.
 	Done    bool   `cbor:"1,keyasint,omitzero"`
 	Lacking []Span `cbor:"2,keyasint,omitzero"`
-	// Partial says that its answers are.
-	Partial bool `cbor:"3,keyasint,omitzero"`
+	// Waits says that its copy does. See Completeness.
+	Waits bool `cbor:"3,keyasint,omitzero"`
 }

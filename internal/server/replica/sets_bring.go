@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"context"
 	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -17,7 +19,10 @@ import (
 // tour takes this peer's copies to their replicas, set by set.
 type tour struct {
 	*Replica
+	ctx    context.Context
 	number uint32
+	// checking asks only whether the copies are needed.
+	checking bool
 	// returning asks the replicas to take what they lack, if two more members show it too.
 	returning bool
 	// ended are the visits that need not be repeated while the view names the same set.
@@ -32,7 +37,7 @@ type stop struct {
 
 // outcome is what visits have shown.
 type outcome struct {
-	// held is where a quorum of the replicas holds every entry of ours. Of that, spare is where they are not partial either.
+	// held is where a quorum of the replicas holds every entry of ours. Of that, spare is where they wait for nobody either.
 	held, spare spans
 	// pending is where too few have answered yet.
 	pending spans
@@ -48,7 +53,17 @@ type visited struct {
 }
 
 func (r *Replica) newTour(returning bool) *tour {
-	return &tour{Replica: r, number: r.Rand.Uint32(), returning: returning, ended: map[stop]visited{}}
+	return &tour{Replica: r, ctx: r.ctx, number: r.Rand.Uint32(), returning: returning, ended: map[stop]visited{}}
+}
+
+// newCheck returns a tour that follows up the comparisons of any earlier one.
+func (r *Replica) newCheck(ctx context.Context) *tour {
+	return &tour{Replica: r, ctx: ctx, checking: true, ended: map[stop]visited{}}
+}
+
+// pauseAfter returns the time between two passes of work that has lasted so long.
+func pauseAfter(lasted time.Duration) time.Duration {
+	return min(max(lasted/16, firstPause), sweepEvery)
 }
 
 // pass makes or follows up one visit to each set that has entries of ours in some spans.
@@ -102,7 +117,7 @@ type broughtAnswer = quorum.Answer[wire.Brought]
 
 // visit asks the replicas at the beginning of a span. Their answer stops where their set does.
 func (t *tour) visit(s span, isReplica bool) visited {
-	request := wire.Bring{Span: s, Visit: t.number, Returning: t.returning}
+	request := wire.Bring{Span: s, Visit: t.number, Returning: t.returning, Checking: t.checking}
 	if t.returning {
 		request.Alibis = t.alibisOfMissing()
 	}
@@ -119,7 +134,9 @@ func (t *tour) visit(s span, isReplica bool) visited {
 			v.shared = heldByAll(v.shared, round.Answers())
 			continue
 		}
-		if v = judgeVisit(t.upToMember(s, group[0].Set), group); len(group) == len(group[0].Set) || slices.Equal(v.spare, spans{v.span}) {
+		v = judgeVisit(t.upToMember(s, group[0].Set), group)
+		all := spans{v.span}
+		if len(group) == len(group[0].Set) || slices.Equal(v.spare, all) || t.checking && slices.Equal(v.held, all) {
 			break
 		}
 	}
@@ -143,7 +160,7 @@ func judgeVisit(s span, answers []broughtAnswer) visited {
 			continue
 		}
 		own := spans{s}.minus(spans{}.plus(a.Body.Lacking...)...)
-		if held = append(held, own); !a.Body.Partial {
+		if held = append(held, own); !a.Body.Waits {
 			spare = append(spare, own)
 		}
 	}

@@ -13,15 +13,22 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// Duties returns what the others count on this peer for.
+// Duties returns what the others count on this peer for: its seats, the ranges that it holds, and whatever else in
+// its store their replicas may lack.
 func (r *Replica) Duties(ctx context.Context) standing.Duties {
-	duties, doubtful := r.reportedDuties()
+	t := r.table.Load()
+	held := t.spansWhere((*stretch).held)
+	duties, doubtful := r.reportedDuties(t)
 	var asking sync.WaitGroup
 	for i := range doubtful {
 		c := &doubtful[i]
 		asking.Go(func() { c.whole = r.holdsAllOfOurs(ctx, c.holder, c.span) })
 	}
+	unconfirmed := r.audit.beforeStop(ctx)
 	asking.Wait()
+	if _, unplaced := r.visits.firstUnplaced(); unplaced || len(unconfirmed.minus(held...)) > 0 {
+		duties.Copies = append(duties.Copies, nil)
+	}
 	for _, c := range doubtful {
 		if c.whole {
 			duties.Copies[c.nth] = append(duties.Copies[c.nth], c.holder.ID)
@@ -39,12 +46,12 @@ type doubtfulCopy struct {
 	whole  bool
 }
 
-func (r *Replica) reportedDuties() (duties standing.Duties, doubtful []doubtfulCopy) {
+func (r *Replica) reportedDuties(t *table) (duties standing.Duties, doubtful []doubtfulCopy) {
 	view := r.Overlay.View()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	duties.Sets = r.ownSets()
-	for _, s := range r.table.Load().stretches {
+	for _, s := range t.stretches {
 		// A table that cannot be saved keeps the bounds of earlier sets.
 		for rest := (spans{s.span}); s.held() && len(rest) > 0; {
 			part, replicas := rest[0], lease.Set(nil)
@@ -59,15 +66,12 @@ func (r *Replica) reportedDuties() (duties standing.Duties, doubtful []doubtfulC
 				}
 			}
 			if duties.Copies = append(duties.Copies, holders); s.Active {
-				duties.Reported = append(duties.Reported, r.partnersThat(part, hadWholeCopy))
+				duties.Reported = append(duties.Reported, r.partnersThat(part, r.hadAllOfOurs))
 			} else {
 				duties.Reported = append(duties.Reported, r.lastFellows(&s))
 			}
 			rest = rest.minus(part)
 		}
-	}
-	if _, found := r.visits.firstUnplaced(); found {
-		duties.Copies = append(duties.Copies, nil)
 	}
 	return duties, doubtful
 }
@@ -94,19 +98,42 @@ func (r *Replica) partnersThat(s span, say func(*wire.Stretch) bool) (ids []peer
 	return ids
 }
 
-func hasWholeCopy(s *wire.Stretch) bool { return s.Leased && hadWholeCopy(s) && !s.History.Partial() }
+func hasWholeCopy(s *wire.Stretch) bool { return s.Leased && hadWholeCopy(s) }
 
-func hadWholeCopy(s *wire.Stretch) bool { return hasFirstCopy(s) && len(s.History.Owed) == 0 }
+func hadWholeCopy(s *wire.Stretch) bool { return !s.Bare && wire.CompletenessOf(&s.History).IsWhole() }
 
-// holdsAllOfOurs has a replica compare a span with this peer's copy. Asking again follows up the same comparison.
+// hadAllOfOurs is for a partner that cannot be asked.
+func (r *Replica) hadAllOfOurs(s *wire.Stretch) bool {
+	return hasFirstCopy(s) && len(s.History.Owed) == 0 && !s.History.Loss.Misses(r.self)
+}
+
+// reportedWhole returns the stretches in which whole replicas make a quorum with this peer, or there are too few for one.
+func (r *Replica) reportedWhole() spans {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.table.Load().spansWhere(func(s *stretch) bool {
+		replicas := s.Named.Replicas()
+		whole := quorum.Count(replicas, func(replica peerid.Peer) bool {
+			p := r.partners[replica.ID]
+			return replica.ID == r.self || p != nil && p.silent == 0 && p.reportsAllOf(s.span, hadWholeCopy)
+		})
+		return s.held() && s.Fresh(r.Clock.Elapsed()) && (whole >= ring.Quorum || len(replicas) < ring.Quorum)
+	})
+}
+
+// forCheck bounds one round of asking whether a copy is needed.
+func (r *Replica) forCheck(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, max(pollTimeout, 6*r.Endpoint.TypicalRTT()))
+}
+
+// holdsAllOfOurs asks a replica whether it needs this peer's copy of a span. Asking again follows up the same comparison.
 func (r *Replica) holdsAllOfOurs(ctx context.Context, replica peerid.Peer, s span) bool {
-	ctx, cancel := context.WithTimeout(ctx, max(pollTimeout, 6*r.Endpoint.TypicalRTT()))
+	ctx, cancel := r.forCheck(ctx)
 	defer cancel()
-	bring := wire.Bring{Span: s}
+	bring := wire.Bring{Span: s, Checking: true}
 	reply, err := wire.BringMethod.Call(ctx, r.Endpoint, replica, wire.Request[wire.Bring]{Body: bring})
-	// What a replica with no flag has refused was never saved, or has moved on.
-	whole := reply.Body.Done && (len(reply.Body.Lacking) == 0 || !reply.Body.Partial)
-	return err == nil && reply.Serving && whole && len(reply.Set) > 0 && r.upToMember(s, reply.Set) == s
+	holds := reply.Body.Done && len(reply.Body.Lacking) <= wire.MaxLacking && r.audit.hasRestored(reply.Body.Lacking)
+	return err == nil && reply.Serving && holds && len(reply.Set) > 0 && r.upToMember(s, reply.Set) == s
 }
 
 // Shortage is a range of which some replicas have no whole copy yet.
@@ -115,10 +142,13 @@ type Shortage struct {
 	Copies, Replicas int
 }
 
-// Shortage returns the range with the fewest copies, of those that this peer holds and some replica has yet to copy.
+// Shortage returns the range with the fewest copies, of those that this peer stores and some replica has yet to copy.
 func (r *Replica) Shortage() (worst Shortage, found bool) {
 	if s, found := r.visits.firstUnplaced(); found {
 		return Shortage{s, 0, ring.Replicas}, true
+	}
+	if unconfirmed := r.audit.left().minus(r.reportedWhole()...); len(unconfirmed) > 0 {
+		return Shortage{unconfirmed[0], 0, ring.Replicas}, true
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -10,20 +11,38 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/reconcile"
 )
 
-// Retire is for a peer that has become a client. It takes no part in any set, and drops what it
-// stored before, as far as visits show that the replicas hold it. It restores what they refuse. stop ends that.
-func Retire(cfg Config) (stop func()) {
+// Retiree is the storing side of a peer that has become a client. It takes no part in any set, and drops what it
+// stored before, as far as visits show that the replicas hold it. It restores what they refuse.
+type Retiree struct{ r *Replica }
+
+// Retire starts that work. It returns nil if the store has no shards.
+func Retire(cfg Config) *Retiree {
 	if cfg.Store.Count(store.Postings) == 0 {
-		return func() {}
+		return nil
 	}
 	r := &Replica{Config: cfg, self: cfg.Endpoint.ID(), changes: newChangelog(cfg.Rand.Uint32(), cfg.Store.Commits)}
 	r.gate, r.handovers = newGate(r), newHandoverKeeper(r)
 	r.index = reconcile.NewIndex(summarised{storedSet{cfg.Store}, &r.handovers.moved})
-	r.ctx = r.workers.Open()
+	r.ctx, r.audit = r.workers.Open(), newAudit(r)
 	r.table.Store(&table{})
 	r.serveRepair()
 	r.workers.Go((&sweeper{Replica: r, retired: true}).sweepUntilEmpty)
-	return r.Close
+	return &Retiree{r}
+}
+
+// Close ends the work.
+func (t *Retiree) Close() { t.r.Close() }
+
+// MayHaveLastCopy reports whether the store has entries that their replicas do not confirm. It asks for as long as they confirm more.
+func (t *Retiree) MayHaveLastCopy(ctx context.Context) bool {
+	var before spans
+	for {
+		left := t.r.audit.beforeStop(ctx)
+		if len(left) == 0 || slices.Equal(left, before) {
+			return len(left) > 0
+		}
+		before = left
+	}
 }
 
 // sweepUntilEmpty tries ever less often, since a client's link may be metered.

@@ -45,6 +45,9 @@ func (l *leasing) noteReturn(stands standing.Report, broken, renamed bool) {
 	if stands.StartedOver != 0 && (renamed || stands.StartedOver != l.startedOver) {
 		l.visits.sideChanged.Raise()
 	}
+	if broken {
+		l.audit.begin()
+	}
 	l.noteSide(stands)
 }
 
@@ -136,7 +139,7 @@ func (r *Replica) bringAll(wentOnAlone bool) (done bool) {
 			todo, lost, underWay = todo.minus(written...), lost.minus(written...), nil
 		case <-r.visits.returned:
 			r.visits.returned.Raise()
-		case <-time.After(min(max(since/16, firstPause), sweepEvery)):
+		case <-time.After(pauseAfter(since)):
 		}
 	}
 	return false

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -127,6 +126,14 @@ func (vs *visits) close(v *visit, lacking spans, err error) {
 	close(v.over)
 }
 
+func (vs *visits) forget(key visitKey, v *visit) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	if vs.all[key] == v {
+		delete(vs.all, key)
+	}
+}
+
 func (vs *visits) firstUnplaced() (s span, found bool) {
 	if unplaced := vs.unplaced.Load(); unplaced != nil && len(*unplaced) > 0 {
 		return (*unplaced)[0], true
@@ -149,18 +156,36 @@ func (r *Replica) serveBring(ctx context.Context, from peerid.Peer, request wire
 		return reply(role, request.Named, false, wire.Brought{}), nil
 	}
 	key := visitKey{from.ID, r.upToMember(asked, role.Set)}
-	brought := wire.Brought{Done: from.ID == r.self}
-	if !brought.Done && r.Overlay.Admissible(from) {
+	checking, brought := request.Body.Checking, wire.Brought{}
+	switch {
+	case from.ID == r.self, checking && r.isAllOf(key.span, wire.Completeness.IsWhole):
+		brought.Done = true
+	case checking && r.isCopying(from.ID, key.span): // a comparison would fetch the same again
+	case r.Overlay.Admissible(from):
 		brought = r.receive(ctx, from, key, request.Body)
 	}
 	// The comparison passes over whatever has left the table.
-	t := r.table.Load()
-	brought.Done = brought.Done && len(spans{key.span}.minus(t.spans()...)) == 0
-	brought.Partial = slices.ContainsFunc(t.stretches, func(s stretch) bool {
-		_, hit := overlap(s.span, key.span)
-		return hit && r.RoleAt(s.Hi).Copy.Waits()
-	})
+	brought.Done = brought.Done && len(spans{key.span}.minus(r.table.Load().spans()...)) == 0
+	brought.Waits = !r.isAllOf(key.span, func(c wire.Completeness) bool { return !c.Waits() })
 	return reply(role, request.Named, true, brought), nil
+}
+
+// isAllOf reports whether something holds of the peer's copy in every part of a span.
+func (r *Replica) isAllOf(part span, holds func(wire.Completeness) bool) bool {
+	there := r.table.Load().spansWhere(func(s *stretch) bool { return spans{part}.overlaps(s.span) && holds(r.RoleAt(s.Hi).Copy) })
+	return len(spans{part}.minus(there...)) == 0
+}
+
+// isCopying reports whether repair is fetching a span from a peer.
+func (r *Replica) isCopying(from peerid.ID, s span) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.partners[from]
+	if p == nil {
+		return false
+	}
+	uncopied, withheld := r.repair.uncopied(p.source, s)
+	return uncopied && !withheld
 }
 
 // receive starts a visit's comparison if need be, and waits a moment for its result.
@@ -176,6 +201,9 @@ func (r *Replica) receive(ctx context.Context, from peerid.Peer, key visitKey, a
 	}
 	select {
 	case <-v.over:
+		if asked.Checking && len(v.lacking) > 0 {
+			r.visits.forget(key, v) // a roll call may copy that before the next check
+		}
 		return wire.Brought{Done: !v.failed, Lacking: v.lacking}
 	case <-time.After(answerWithin):
 	case <-ctx.Done():

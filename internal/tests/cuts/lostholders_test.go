@@ -42,6 +42,10 @@ func loseAPostAndItsDevice(c *Calendar) (three, others []*Peer, lost api.Receipt
 	return three, others, lost
 }
 
+func awaitNextEpoch() {
+	time.Sleep(time.Until(posting.FirstAt(shard.EpochAt(posting.OrderAt(time.Now())).Last()).Time()) + time.Second)
+}
+
 // rush gives "beacon" lanes for the present epoch.
 func rush(c *Calendar, writers []*Peer) (hasLanes bool) {
 	among := *c.World
@@ -57,7 +61,7 @@ func rush(c *Calendar, writers []*Peer) (hasLanes bool) {
 // The lanes take over the epoch of the lost post, and its replicas return beyond the holders.
 func TestALostPostIsFoundInARangeThatWasHandedOver(t *testing.T) {
 	OverDays(t, 14, 0, func(t *testing.T, c *Calendar) {
-		time.Sleep(time.Until(posting.FirstAt(shard.EpochAt(posting.OrderAt(time.Now())).Last()).Time()) + time.Second)
+		awaitNextEpoch()
 		three, others, lost := loseAPostAndItsDevice(c)
 		c.AcceptLoss(others)
 		if !rush(c, others) {
