@@ -173,8 +173,21 @@ func (roll *Roll) attests(tag uint32) bool {
 	return namers >= ring.Quorum || roll.lists(tag)
 }
 
+// Bequest returns the mark that a returner's history calls for. Stand-ins that gave up on it never heard of its debts.
+func (h *History) Bequest() Loss {
+	if h.DoubtUntil == 0 || len(h.Owed) == 0 {
+		return h.Loss
+	}
+	var owed []uint32
+	for _, p := range slices.Concat(h.Owed...) {
+		owed = append(owed, Tag(p.ID))
+	}
+	debts := Loss{Until: max(h.Gaps.Doubt, h.WaitsSince()), Since: h.partialSince()}
+	return h.Loss.plus(debts.awaiting(owed, ring.Quorum-1))
+}
+
 // Find takes off a loss those who have answered a roll call since. present has the caller first.
-// One whose disk has gone back stays unheard for good, and one that brings an earlier loss adds that.
+// One whose disk has gone back stays unheard for good, and one that brings an earlier loss or debt adds that.
 func (l Loss) Find(present []Present) Loss {
 	before := l
 	for i := range present {

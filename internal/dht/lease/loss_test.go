@@ -90,6 +90,19 @@ func TestTheEndOfALaterLossLeavesAnEarlierOne(t *testing.T) {
 	}
 }
 
+// The stand-ins have given up on holders that were themselves still waiting.
+func TestTheEndOfALaterLossLeavesAnEarlierDoubt(t *testing.T) {
+	debtor := inDoubt(lostSet)
+	back := []Present{{}, {Report: Report{From: idOf(1), History: marked(debtor.Bequest())}}}
+	later := Loss{Until: tomorrow.Unix(), Since: tomorrow.Unix() - 200, Missing: tagsOf(1, 2, 3), Spare: 2}
+	if l := later.Find(back); !l.Stands() || !l.Misses(idOf(10)) {
+		t.Errorf("a stand-in is left with %+v", l)
+	}
+	if later.Since = debtor.SureAt; new(later.Find(back)).Stands() {
+		t.Error("a doubt that began with the loss keeps it from being found")
+	}
+}
+
 func TestTwoLiarsNeitherSetNorEndALoss(t *testing.T) {
 	found, accepted := Loss{Until: aLoss.Until, State: Found, Since: cutAt}, aLoss
 	accepted.State = Accepted
