@@ -30,6 +30,18 @@ func (h *History) GapUntil() int64 {
 	return max(h.Gaps.Doubt, h.Gaps.Broken)
 }
 
+// Redated moves the dates on by a step of the network's time. The clocks that set them may have been slow by as much.
+func (h History) Redated(step time.Duration) History {
+	if step < gapGrain {
+		return h
+	}
+	by := int64((step + gapGrain).Truncate(gapGrain) / time.Second)
+	h.Gaps.Doubt += by * int64(btoi(h.Gaps.Doubt != 0))
+	h.Gaps.Broken += by * int64(btoi(h.Gaps.Broken != 0))
+	h.Loss.Until += by * int64(btoi(h.Loss.Stands()))
+	return h
+}
+
 // dateGaps follows a renewal from an earlier state through a group. Dates travel with debts and breaks, and move up
 // to the present if a set is passed over now, or may be going on. A liar can only make a date later, up to the present.
 func (s *State) dateGaps(before *State, d demand, group []Report, self Self, now time.Duration) {

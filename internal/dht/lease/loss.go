@@ -40,6 +40,8 @@ type Loss struct {
 	Spare   uint8    `cbor:"4,keyasint,omitzero"`
 	// Since is the Unix time from which it accounts for missing members. A disk must not have gone back after it.
 	Since int64 `cbor:"5,keyasint,omitzero"`
+	// Traced says that its makers knew the range's past. Stand-ins do not know whom the missing were waiting for.
+	Traced bool `cbor:"6,keyasint,omitzero"`
 }
 
 // OfAnotherNetwork returns the loss of a network that may have been founded, at a Unix time, beside one that goes on.
@@ -69,7 +71,7 @@ func (l *Loss) compare(other *Loss) int {
 }
 
 func (l *Loss) equal(other *Loss) bool {
-	return l.compare(other) == 0 && l.Since == other.Since && l.awaitsTheSame(other)
+	return l.compare(other) == 0 && l.Since == other.Since && l.Traced == other.Traced && l.awaitsTheSame(other)
 }
 
 func (l *Loss) awaitsTheSame(other *Loss) bool {
@@ -89,7 +91,7 @@ func (l Loss) plus(later Loss) Loss {
 	if l.Until, l.Since = max(l.Until, later.Until), min(l.sinceInSum(), later.sinceInSum()); !later.Stands() {
 		return l
 	}
-	both := Loss{Until: l.Until, Since: l.Since, State: min(l.State, later.State)}
+	both := Loss{Until: l.Until, Since: l.Since, State: min(l.State, later.State), Traced: l.Traced && later.Traced}
 	if len(l.Missing) == 0 || len(later.Missing) == 0 {
 		return both
 	}
@@ -114,7 +116,7 @@ func (l Loss) outranking(later Loss) Loss {
 // awaiting returns the loss with those whose return would end it, if any would.
 func (l Loss) awaiting(missing []uint32, spare int) Loss {
 	missing = slices.Compact(slices.Sorted(slices.Values(missing)))
-	if spare >= 0 && spare < len(missing) && len(missing) <= MaxMissing {
+	if l.Missing, l.Spare = nil, 0; spare >= 0 && spare < len(missing) && len(missing) <= MaxMissing {
 		l.Missing, l.Spare = missing, uint8(spare)
 	}
 	return l
@@ -132,7 +134,7 @@ func (s State) GiveUp(roll Roll, wall time.Time, as LossState) State {
 	}
 	loss := s.Loss
 	if len(missing) > spare || !s.Rooted {
-		added := Loss{Until: cmp.Or(s.GapUntil(), openGap(wall)), Since: s.partialSince()}
+		added := Loss{Until: cmp.Or(s.GapUntil(), openGap(wall)), Since: s.partialSince(), Traced: s.Rooted}
 		loss = loss.plus(added.awaiting(missing, spare))
 		loss.State = as
 	}
@@ -173,21 +175,30 @@ func (roll *Roll) attests(tag uint32) bool {
 	return namers >= ring.Quorum || roll.lists(tag)
 }
 
-// Bequest returns the mark that a returner's history calls for. Stand-ins that gave up on it never heard of its debts.
-func (h *History) Bequest() Loss {
-	if h.DoubtUntil == 0 || len(h.Owed) == 0 {
-		return h.Loss
+// Heed adds to a loss whomever a missing member was itself waiting for, unless the mark has traced the past.
+// present have been copied. No return can make up for a break from before the loss, whose other side is unknown.
+func (l Loss) Heed(returner *History, present []Present) Loss {
+	if l.Traced || len(l.Missing) == 0 {
+		return l
 	}
-	var owed []uint32
-	for _, p := range slices.Concat(h.Owed...) {
-		owed = append(owed, Tag(p.ID))
+	var more []uint32
+	for _, p := range slices.Concat(returner.Owed...) {
+		more = append(more, Tag(p.ID))
 	}
-	debts := Loss{Until: max(h.Gaps.Doubt, h.WaitsSince()), Since: h.partialSince()}
-	return h.Loss.plus(debts.awaiting(owed, ring.Quorum-1))
+	if returner.Loss.Stands() {
+		more = append(more, returner.Loss.Missing...)
+	}
+	more = slices.DeleteFunc(more, func(tag uint32) bool {
+		return slices.ContainsFunc(present, func(p Present) bool { return Tag(p.From) == tag })
+	})
+	if broken := returner.BrokenUntil; broken != 0 && broken-int64(DoubtLasts/time.Second) < l.Since {
+		return l.awaiting(nil, 0)
+	}
+	return l.awaiting(append(more, l.Missing...), int(l.Spare))
 }
 
 // Find takes off a loss those who have answered a roll call since. present has the caller first.
-// One whose disk has gone back stays unheard for good, and one that brings an earlier loss or debt adds that.
+// One whose disk has gone back stays unheard for good, and one that brings an earlier loss adds that.
 func (l Loss) Find(present []Present) Loss {
 	before := l
 	for i := range present {
@@ -195,7 +206,7 @@ func (l Loss) Find(present []Present) Loss {
 		if at := slices.Index(l.Missing, Tag(p.From)); at >= 0 {
 			missing := slices.Delete(slices.Clone(l.Missing), at, at+1)
 			spare := int(l.Spare) - btoi(p.restoredSince(present, l.Since, true))
-			if l = (Loss{Until: l.Until, State: l.State, Since: l.Since}).awaiting(missing, spare); len(missing) <= spare {
+			if l = l.awaiting(missing, spare); len(missing) <= spare {
 				l.State = Found
 			}
 		}
@@ -238,6 +249,7 @@ func (s *State) agreedLoss(reports []Report, stuck time.Duration) Loss {
 func (l Loss) taking(later *Loss, marks []*Loss, needed int) Loss {
 	slices.SortFunc(marks, func(a, b *Loss) int { return cmp.Compare(a.Since, b.Since) })
 	taken := Loss{Until: later.Until, State: later.State, Since: min(marks[needed-1].Since, later.Until)}
+	taken.Traced = !slices.ContainsFunc(marks, func(m *Loss) bool { return !m.Traced })
 	for _, mark := range marks {
 		same := slices.DeleteFunc(slices.Clone(marks), func(m *Loss) bool { return !m.awaitsTheSame(mark) })
 		if len(same) >= needed && taken.Stands() {
@@ -253,10 +265,18 @@ func (l Loss) taking(later *Loss, marks []*Loss, needed int) Loss {
 	return taken
 }
 
+// isSought reports whether a holder has yet to copy the peer, and to heed the debts that it brings.
+func (s *State) isSought(self peerid.ID, reports []Report) bool {
+	return s.Rooted && slices.ContainsFunc(reports, func(r Report) bool {
+		return !r.VoteOnly && s.Named.Has(r.From) && !r.Loss.Traced && r.Loss.Misses(self)
+	})
+}
+
 // withoutUnshared keeps a fellow that has given up from ending the peer's own doubt, until the peer has its mark too.
 // So a doubt never goes without a mark in its place, and a liar's mark only keeps that liar from vouching for the past.
-func (s *State) withoutUnshared(r Report) Report {
-	if !r.Loss.Stands() || r.Loss.Until <= s.Loss.Until && s.Loss.covers(&r.Loss) {
+// Nor does any fellow end it while the peer is sought.
+func (s *State) withoutUnshared(r Report, sought bool) Report {
+	if !sought && (!r.Loss.Stands() || r.Loss.Until <= s.Loss.Until && s.Loss.covers(&r.Loss)) {
 		return r
 	}
 	if !s.Rooted {

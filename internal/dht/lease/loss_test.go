@@ -92,14 +92,39 @@ func TestTheEndOfALaterLossLeavesAnEarlierOne(t *testing.T) {
 
 // The stand-ins have given up on holders that were themselves still waiting.
 func TestTheEndOfALaterLossLeavesAnEarlierDoubt(t *testing.T) {
-	debtor := inDoubt(lostSet)
-	back := []Present{{}, {Report: Report{From: idOf(1), History: marked(debtor.Bequest())}}}
-	later := Loss{Until: tomorrow.Unix(), Since: tomorrow.Unix() - 200, Missing: tagsOf(1, 2, 3), Spare: 2}
-	if l := later.Find(back); !l.Stands() || !l.Misses(idOf(10)) {
-		t.Errorf("a stand-in is left with %+v", l)
+	later := Loss{Until: tomorrow.Unix(), Since: noon.Unix() + 60, Missing: tagsOf(0, 1, 2), Spare: 2}
+	back := []Present{{Report: Report{From: idOf(20)}}, {Report: Report{From: idOf(0)}}}
+	debtor, traced := inDoubt(lostSet), later
+	traced.Traced = true
+	for name, c := range map[string]struct {
+		mark   Loss
+		brings History
+		stands bool
+	}{
+		"a debt":                         {later, debtor.History, true},
+		"a break from before it left":    {later, broken.History, true},
+		"the break of its return":        {later, Founded(oldSet).Break(cutAt, tomorrow, false).History, false},
+		"a debt, to those who knew it":   {traced, debtor.History, false},
+		"a mark of nearly the same date": {later, marked(Loss{Until: 1, Since: noon.Unix(), Missing: aLoss.Missing}), true},
+	} {
+		if l := c.mark.Heed(&c.brings, back[:1]).Find(back); l.Stands() != c.stands {
+			t.Errorf("%s leaves %+v", name, l)
+		}
 	}
-	if later.Since = debtor.SureAt; new(later.Find(back)).Stands() {
-		t.Error("a doubt that began with the loss keeps it from being found")
+	s, ok := debtor.Renew(Self{ID: idOf(0), Wall: noon}, reports(marked(later), 1, 2, 3, 4), now, Grace)
+	if !ok || len(s.Owed) == 0 {
+		t.Errorf("before the stand-ins have seen its debt, the returner renews (%t) to %v", ok, &s.History)
+	}
+}
+
+func TestDatesMoveOnWithAClockThatWasSlow(t *testing.T) {
+	h := inDoubt(lostSet).History
+	h.Gaps.Doubt, h.Loss = noon.Unix(), aLoss
+	if later := h.Redated(time.Hour); later.GapUntil() < noon.Add(time.Hour).Unix() || later.Loss.Until < later.GapUntil() {
+		t.Errorf("the dates are %+v and %d", later.Gaps, later.Loss.Until)
+	}
+	if same := h.Redated(time.Second); !same.Equal(&h) {
+		t.Error("noise moves a date")
 	}
 }
 

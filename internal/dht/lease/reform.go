@@ -9,8 +9,9 @@ import (
 // It needs reports from most of the named replicas.
 func (s State) Reform(self Self, reports []Report, wall time.Time, stuck time.Duration) (State, bool) {
 	s.Loss, reports = s.agreedLoss(reports, stuck), slices.Clone(reports)
+	sought := s.isSought(self.ID, reports)
 	for i := range reports {
-		reports[i] = s.withoutUnshared(reports[i])
+		reports[i] = s.withoutUnshared(reports[i], sought)
 	}
 	replicas, own := s.Named.Replicas(), Report{From: self.ID, History: s.History, Memory: self.Memory}
 	group := slices.DeleteFunc(s.seconded(append([]Report{own}, reports...), stuck), func(r Report) bool {

@@ -109,10 +109,10 @@ func (s *State) usable(self Self, reports []Report, now time.Duration) []Report 
 	if self.Doubled {
 		own.Proven, own.Active = false, false
 	}
-	usable := append(make([]Report, 0, len(reports)+1), own)
+	usable, sought := append(make([]Report, 0, len(reports)+1), own), s.isSought(self.ID, reports)
 	for _, r := range reports {
 		if s.counts(r, now) {
-			usable = append(usable, s.withoutExcused(s.withoutUnshared(s.discount(r))))
+			usable = append(usable, s.withoutExcused(s.withoutUnshared(s.discount(r), sought)))
 		}
 	}
 	slices.SortStableFunc(usable, func(a, b Report) int { return cmp.Compare(b.Asked, a.Asked) })

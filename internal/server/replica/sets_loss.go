@@ -63,12 +63,27 @@ func (s *stretch) seeks() int64 {
 
 // seekLost copies from the members that a stretch's loss misses, once they are back in the table.
 func (l *leasing) seekLost(s *stretch, stands standing.Report) {
-	s.Loss = s.Loss.Find(append([]lease.Present{l.ownAnswer(s, standing.Roll{}, stands)}, s.roll.present...))
+	present := append([]lease.Present{l.ownAnswer(s, standing.Roll{}, stands)}, s.roll.present...)
+	l.heedReturners(s, present)
+	s.Loss = s.Loss.Find(present)
 	s.roll.ask = nil
 	for _, m := range l.view.Members {
 		isIt := func(p lease.Present) bool { return p.From == m.ID }
 		if m.ID != l.self && s.Loss.Misses(m.ID) && !slices.ContainsFunc(s.roll.present, isIt) {
 			s.roll.ask = append(s.roll.ask, *m)
+		}
+	}
+}
+
+// heedReturners takes their debts from their first reports. One that is pushed out forgets them before a long copy ends.
+func (l *leasing) heedReturners(s *stretch, present []lease.Present) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for id, p := range l.partners {
+		for i := range p.stretches {
+			if reported := &p.stretches[i]; s.Loss.Misses(id) && (spans{s.span}).overlaps(reported.Span) {
+				s.Loss = s.Loss.Heed(&reported.History, present)
+			}
 		}
 	}
 }

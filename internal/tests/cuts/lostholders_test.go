@@ -29,17 +29,24 @@ func TestALossIsMarkedThoughItsRangeHasReformedSince(t *testing.T) {
 
 // loseAPostAndItsDevice is loseThreeReplicas where nobody is left to send the post again.
 func loseAPostAndItsDevice(c *Calendar) (three, others []*Peer, lost api.Receipt) {
-	ranked, phone := c.RankedAt("beacon"), c.Phone()
+	ranked := c.RankedAt("beacon")
 	three, others = ranked[2:5], slices.Concat(ranked[:2], ranked[5:])
+	lost = loseWith(c, three, others[:4])
+	time.Sleep(2 * time.Minute)
+	return three, others, lost
+}
+
+// loseWith saves a post of "beacon" that only three replicas hear of, and kills those and its device.
+func loseWith(c *Calendar, three, otherHolders []*Peer) api.Receipt {
+	phone := c.Phone()
 	c.Tune = c.SetClock
 	c.Save(phone, api.Draft{Text: "hello"})
 	dying := append([]*Peer{phone}, three...)
-	heal := c.Part(dying, others[:4])
-	lost = c.Save(phone, api.Draft{Text: "beacon"})
+	heal := c.Part(dying, otherHolders)
+	lost := c.Save(phone, api.Draft{Text: "beacon"})
 	c.KillAll(dying)
 	heal()
-	time.Sleep(2 * time.Minute)
-	return three, others, lost
+	return lost
 }
 
 func awaitNextEpoch() {
@@ -74,5 +81,50 @@ func TestALostPostIsFoundInARangeThatWasHandedOver(t *testing.T) {
 		if found := expectGap(c, others[5], older, "", lost).Results; len(found) != 1 || found[0].ID != lost.ID {
 			t.Errorf("a whole answer has %d posts, and lacks the one that was lost", len(found))
 		}
+	})
+}
+
+// The stand-ins give up on holders that were still waiting for the first three.
+func TestALossThatIsFoundLeavesAnEarlierDoubt(t *testing.T) {
+	OverDays(t, 24, 0, func(_ *testing.T, c *Calendar) {
+		ranked := c.RankedAt("beacon")
+		holders, rest := ranked[3:10], ranked[10:]
+		lost := loseWith(c, ranked[:3], holders[:4])
+		time.Sleep(80 * time.Second)
+		c.KillAll(holders)
+		time.Sleep(time.Minute)
+		c.AcceptLoss(rest)
+		for _, p := range holders {
+			c.Start(p)
+			time.Sleep(12 * time.Second)
+		}
+		time.Sleep(30 * time.Second)
+		answer := Must(rest[5].Search(c.Ctx, beacons))
+		if until, _ := answer.Gap(); until.Before(lost.Time) {
+			c.T.Errorf("the answer is partial %t, with a gap until %v", answer.Partial, until)
+		}
+	})
+}
+
+// Machines with no battery clock boot at the time that they last noted, until a time server sets them.
+func TestAGapThatSlowClocksHaveDatedMovesOnWithThem(t *testing.T) {
+	OverDays(t, 10, 0, func(_ *testing.T, c *Calendar) {
+		const slow = 20 * time.Minute
+		c.RunFor(time.Hour)
+		ranked, phone := c.RankedAt("beacon"), c.Phone()
+		c.Tune = c.SetClock
+		c.RestartWith([]*Peer{phone}, Due, ClientOnly)
+		c.Save(phone, api.Draft{Text: "hello", Time: time.Now()})
+		heal := c.Part(append([]*Peer{phone}, ranked[:3]...), ranked[3:])
+		lost := c.Save(phone, api.Draft{Text: "beacon"})
+		c.KillAll(c.Peers)
+		heal()
+		c.SuspendFor(-slow)
+		c.RestartWith(ranked[3:], 0, nil)
+		time.Sleep(75 * time.Second)
+		c.SuspendFor(slow)
+		time.Sleep(time.Minute)
+		since := api.Request{Query: "beacon since:" + lost.Time.Add(-time.Minute).Format(time.RFC3339)}
+		expectGap(c, ranked[7], since, api.GapUnreachable, lost)
 	})
 }
