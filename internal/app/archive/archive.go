@@ -58,6 +58,7 @@ const (
 	Superseded Reason = "edited later"
 	Disputed   Reason = "with one id and time, but different texts"
 	NoText     Reason = "without text"
+	MuteList   Reason = "of a list of mutes"
 	TooLong    Reason = "too long"
 	Unreadable Reason = "unreadable"
 )

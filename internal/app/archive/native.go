@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"errors"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -44,6 +45,8 @@ func (r *reader) fromNative(cells []cell) draft {
 		return unreadable("a payload is up to %d bytes, in base64", posting.MaxPayload)
 	case body.nested || !labels.nested && labels.value != "":
 		return unreadable(`"text" is a string, and "labels" a list`)
+	case posting.SetOf(body.value, native.Labels) != "" && slices.Contains(native.Labels, posting.MutesLabel):
+		return draft{leftOut: MuteList} // earlier releases exported it, and only its own commands may publish it
 	}
 	d := draft{text: body.value, time: cellNamed(cells, "time").value, native: native}
 	return r.screen(d, without(cells, nativeFields...))

@@ -19,12 +19,17 @@ func FingerprintOf(text string, at time.Time) Fingerprint {
 	return Fingerprint(sum[:])
 }
 
-// Fingerprint tells a record from the others of its file. Murmur's own can differ in more than text and time.
+// Fingerprint tells a record from the others of its file. Murmur's own can differ in more than text and time,
+// and edited ones in their ids alone.
 func (r Record) Fingerprint() Fingerprint {
 	if r.Native == nil {
 		return FingerprintOf(r.Text, r.Time)
 	}
-	return FingerprintOf(fmt.Sprintf("%q %q %x", r.Text, r.Native.Labels, r.Native.Payload), r.Time)
+	id := ""
+	if !r.Native.Edited.IsZero() {
+		id = r.Native.ID
+	}
+	return FingerprintOf(fmt.Sprintf("%q %q %x %s", r.Text, r.Native.Labels, r.Native.Payload, id), r.Time)
 }
 
 // textAndMinute is the same for the copies of a post, some of which may have lost their seconds.
@@ -77,6 +82,9 @@ func (s *Selection) Add(r Record) {
 	c := candidate{source: maphash.String(s.seed, r.SourceID)}
 	if !r.Vanished.IsZero() {
 		s.vanished[r.Author] = max(s.vanished[r.Author], r.Vanished.UnixMicro())
+	}
+	if r.Native != nil { // exports may have been joined
+		r.Origin, r.Edited = r.Native.ID, r.Native.Edited
 	}
 	if r.Origin != "" {
 		c.origin = maphash.String(s.seed, r.Origin)

@@ -48,15 +48,17 @@ type importer struct {
 	peer      importTarget
 	key, name string
 	listings  *lru.Cache[int64, func() ([]api.Post, error)]
-	// waiting are the author's posts that were pending at the start, by their minute.
-	waiting   map[int64][]api.Post
-	otherRows rowsByMinute
-	follows   followList
+	// waiting and editing are the author's posts and edits that were pending at the start, by their minute.
+	waiting, editing map[int64][]api.Post
+	otherRows        rowsByMinute
+	follows          followList
 
 	mu    sync.Mutex
 	state importState
 	// heldBack are the rows that were not published because of a delete at their time.
 	heldBack map[archive.Fingerprint]heldRow
+	// redated are the rows at the dates that a restore has given them.
+	redated map[archive.Fingerprint]bool
 }
 
 type heldRow struct {
@@ -66,6 +68,7 @@ type heldRow struct {
 
 func newImporter(peer importTarget, key, name string) *importer {
 	im := &importer{peer: peer, key: key, name: name, heldBack: map[archive.Fingerprint]heldRow{}}
+	im.redated = map[archive.Fingerprint]bool{}
 	im.follows = followList{turn: make(chan struct{}, 1), offered: map[posting.Key]bool{}}
 	im.listings, _ = lru.New[int64, func() ([]api.Post, error)](importWorkers) // fails only for a size below 1
 	return im
@@ -151,12 +154,13 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 	for planned := false; ; {
 		if !planned {
 			p, err = im.planFor(ctx, found, post)
-			if planned = err == nil; found.restores {
-				p.draft.UnlessDeleted, p.draft.UnlessDeletedAs, p.draft.DespiteDeletesOf = false, nil, nil
-			}
+			planned = err == nil
 		}
 		if planned && !p.draft.Time.IsZero() {
-			receipt, err = im.offer(ctx, turns, p, receipt.State == api.Pending)
+			receipt, err = im.offer(ctx, turns, p, receipt.State == api.Pending || receipt.State == api.Saved)
+		}
+		if id, isCorrected := errors.AsType[correctedError](err); isCorrected {
+			p.leftOut, p.rival, err = otherVersion, string(id), nil
 		}
 		pause, reason := importRetry, "waiting for replicas"
 		switch limited, _ := errors.AsType[*api.RateLimitError](err); {
@@ -177,8 +181,8 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 			im.update(func(s *importState) { s.saved, s.followed = s.saved+1, s.followed+followsIn(post) })
 			return nil
 		case receipt.State == api.Deleted && found.restores && len(p.older) == 0:
-			// A deleted id never comes back. The next free microsecond is the same on every run and device.
-			p.draft.Time = p.draft.Time.Add(time.Microsecond)
+			post = im.redate(found, post, receipt.ID)
+			p.draft.Time, planned = post.Time, post.Native == nil // no other format tells microseconds apart
 			continue
 		case receipt.State == api.Deleted:
 			im.update(func(s *importState) {

@@ -32,9 +32,15 @@ func (im *importer) planFor(ctx context.Context, found *survey, post archive.Rec
 			return plan{}, err
 		}
 		there = slices.Concat(there, posts, im.waiting[minute.Unix()])
+		if post.Native != nil { // any other row is known by the post that is being edited
+			there = append(there, im.editing[minute.Unix()]...)
+		}
 	}
 	p := found.plan(post, there)
 	p.draft.As, p.draft.Import = im.key, im.name
+	if found.restores {
+		p.draft.UnlessDeleted, p.draft.UnlessDeletedAs = false, nil
+	}
 	if p.draft.UnlessDeleted {
 		p.draft.MinutesMatch = post.Native == nil // Murmur's own times are exact
 		p.draft.DespiteDeletesOf = im.otherRows.othersAt(post)
@@ -45,12 +51,15 @@ func (im *importer) planFor(ctx context.Context, found *survey, post archive.Rec
 // noteWaiting finds the posts that an earlier run left in the outbox. No listing has them, and an earlier release gave them other ids.
 func (im *importer) noteWaiting(ctx context.Context) error {
 	pending, err := im.peer.Pending(ctx)
-	im.waiting = map[int64][]api.Post{}
+	im.waiting, im.editing = map[int64][]api.Post{}, map[int64][]api.Post{}
 	for _, w := range pending {
-		if w.Kind == api.PostWrite && w.Key == im.key {
-			post := api.Post{ID: strings.TrimSuffix(w.ID, api.RestoredSuffix), Text: w.Text, Time: w.Time, Payload: w.Payload}
-			post.Labels = w.Labels
-			im.waiting[minuteOf(w.Time)] = append(im.waiting[minuteOf(w.Time)], post)
+		post, minute := api.Post{Text: w.Text, Time: w.Time, Labels: w.Labels, Payload: w.Payload}, minuteOf(w.Time)
+		if w.Key == im.key && w.Kind == api.PostWrite {
+			post.ID = strings.TrimSuffix(w.ID, api.RestoredSuffix)
+			im.waiting[minute] = append(im.waiting[minute], post)
+		} else if w.Key == im.key && w.Kind == api.EditWrite {
+			post.ID, post.Edited = w.Post, w.Since
+			im.editing[minute] = append(im.editing[minute], post)
 		}
 	}
 	return err
@@ -79,12 +88,17 @@ func (im *importer) list(ctx context.Context, minute time.Time) (posts []api.Pos
 	return api.AllMatches(ctx, im.peer.Search, query, math.MaxInt, errCannotTell)
 }
 
-// offer publishes a post, and once that is saved deletes its older versions.
-func (im *importer) offer(ctx context.Context, turns *turns, p plan, pending bool) (receipt api.Receipt, err error) {
-	if pending {
+// A correctedError says that the member has edited the post with this id, which a draft was to replace.
+type correctedError string
+
+func (id correctedError) Error() string { return "the post " + string(id) + " has been edited" }
+
+// offer publishes a post, and once that is saved deletes its older versions. isTaken says that the peer has the post.
+func (im *importer) offer(ctx context.Context, turns *turns, p plan, isTaken bool) (receipt api.Receipt, err error) {
+	if isTaken {
 		p.draft.UnlessDeleted, p.draft.UnlessDeletes, p.draft.UnlessDeletedAs = false, 0, nil
 		receipt, err = im.peer.Publish(ctx, p.draft) // this adds no work, and a stuck post must not hold a turn
-	} else if gone, failure := im.isDeletedSince(ctx, p); gone || failure != nil {
+	} else if left, failure := im.olderLeft(ctx, p); p.replaces && len(left) == 0 || failure != nil {
 		return api.Receipt{State: api.Deleted}, failure
 	} else {
 		receipt, err = turns.offer(ctx, im.peer, p.draft)
@@ -92,45 +106,73 @@ func (im *importer) offer(ctx context.Context, turns *turns, p plan, pending boo
 	if err != nil || receipt.State != api.Saved || len(p.older) == 0 {
 		return receipt, err
 	}
-	// A receipt is this peer's memory. Only the network can say that the author is left with a version.
-	if shows, err := im.shows(ctx, receipt.ID); !shows {
-		return api.Receipt{State: api.Deleted}, err
+	if slices.Contains(p.older, receipt.ID) { // the draft is that post's own first version
+		return receipt, correctedError(receipt.ID)
 	}
-	for _, id := range p.older {
+	return im.replace(ctx, p, receipt)
+}
+
+// replace deletes the older versions of a saved draft. If one has been corrected meanwhile, the draft goes instead.
+func (im *importer) replace(ctx context.Context, p plan, saved api.Receipt) (api.Receipt, error) {
+	// A receipt is this peer's memory. Only the network can say that the author is left with a version.
+	if shown, err := im.shown(ctx, saved.ID); err != nil {
+		return saved, err
+	} else if shown == nil {
+		return api.Receipt{State: api.Deleted}, nil
+	}
+	left, err := im.olderLeft(ctx, p)
+	if _, isCorrected := errors.AsType[correctedError](err); isCorrected && p.replaces {
+		_, failure := im.peer.Delete(ctx, saved.ID, im.key)
+		return saved, cmp.Or(failure, err)
+	} else if err != nil {
+		return saved, err
+	}
+	for _, id := range left {
 		if _, err := im.peer.Delete(ctx, id, im.key); err != nil {
-			return receipt, err
+			return saved, err
 		}
 	}
 	im.update(func(s *importState) { s.replaced += len(p.older) })
-	return receipt, nil
+	return saved, nil
 }
 
-// isDeletedSince reports whether the member has deleted, or begun to delete, every version that a draft is to replace.
-func (im *importer) isDeletedSince(ctx context.Context, p plan) (bool, error) {
-	if !p.replaces {
-		return false, nil
+// olderLeft returns the versions to replace that the member has not deleted, nor begun to. It fails if they have
+// corrected one, or begun to, since a plan can be hours old.
+func (im *importer) olderLeft(ctx context.Context, p plan) (left []string, err error) {
+	if len(p.older) == 0 {
+		return nil, nil
 	}
-	pending, err := im.peer.Pending(ctx) // first, since a delete leaves the outbox for the network
+	pending, err := im.peer.Pending(ctx) // first, since a write leaves the outbox for the network
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	for _, id := range p.older {
 		if slices.ContainsFunc(pending, func(w api.PendingWrite) bool { return w.Kind == api.DeleteWrite && w.ID == id }) {
 			continue
 		}
-		if shows, err := im.shows(ctx, id); shows || err != nil {
-			return false, err
+		isEditing := slices.ContainsFunc(pending, func(w api.PendingWrite) bool { return w.Post == id })
+		switch shown, err := im.shown(ctx, id); {
+		case err != nil:
+			return nil, err
+		case shown != nil && (isEditing || isCorrectedSince(*shown, p.edited)):
+			return nil, correctedError(id)
+		case shown != nil:
+			left = append(left, id)
 		}
 	}
-	return true, nil
+	return left, nil
 }
 
-func (im *importer) shows(ctx context.Context, id string) (bool, error) {
+// shown returns nil if the network lacks a post.
+func (im *importer) shown(ctx context.Context, id string) (*api.Post, error) {
 	answer, err := im.peer.Post(ctx, id)
 	if err != nil || answer.Unsettled() {
-		return false, cmp.Or(err, errCannotTell)
+		return nil, cmp.Or(err, errCannotTell)
 	}
-	return len(answer.Results) > 0, nil
+	if len(answer.Results) == 0 {
+		return nil, nil
+	}
+	return &answer.Results[0], nil
 }
 
 // keyOf returns the key of a local identity, or "" if it has not been made yet.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/app/archive"
+	"github.com/murmur-search/murmur/internal/data/source"
 	"github.com/murmur-search/murmur/internal/data/text"
 )
 
@@ -41,6 +42,10 @@ type survey struct {
 	// restores is their word that the rows are wanted even if those very posts were deleted.
 	restores bool
 
+	// sources and exported know the rows by their ids, which outlast an edit.
+	sources  map[uint64]bool
+	exported exportedRows
+
 	doubts  doubts
 	authors authors
 	// signers are the keys that made the posts of Murmur's own export.
@@ -58,7 +63,7 @@ func (f importFlags) survey(ctx context.Context, path string, notes io.Writer) (
 	s := &survey{
 		path: path, options: options, isNewest: f.newest, despiteDeletes: f.despiteDeletes, restores: f.restore,
 		leftOut: map[archive.Reason]int{}, problems: map[archive.Reason][]string{}, signers: map[string]bool{},
-		follows: map[archive.Fingerprint]bool{},
+		follows: map[archive.Fingerprint]bool{}, sources: map[uint64]bool{},
 	}
 	options.Warn = s.warn
 	digest := sha256.New()
@@ -108,6 +113,11 @@ func (s *survey) add(record archive.Record, digest io.Writer) {
 	}
 	if record.Native != nil && record.Author != "" {
 		s.signers[strings.Clone(record.Author)] = true
+	}
+	if record.Native != nil {
+		s.exported.add(record)
+	} else if record.SourceID != "" {
+		s.sources[source.MarkOf(record.SourceID, record.Edited).ID] = true
 	}
 	if _, isFollow := record.Followed(); isFollow {
 		s.follows[record.Fingerprint()] = true

@@ -12,6 +12,7 @@ import (
 
 // An export is rendered when it is made, so one post can read differently in two, and its time can have more digits.
 // A delete is final, so an import deletes only what is marked as an older version of the very same post.
+// The member may have corrected a post here. It then keeps its id and its mark, and its text says nothing of its row.
 
 // The reasons to leave out a post that depend on what the network has.
 const (
@@ -30,6 +31,8 @@ type plan struct {
 	older []string
 	// replaces says that only those stand for the post so far. If the member deletes them, the draft must not go out.
 	replaces bool
+	// edited is when the file's version was made, or zero if that is the first or unknown.
+	edited time.Time
 }
 
 // isTimed reports whether a post's time sets it apart. A date alone is shared by posts that have nothing to do with each other.
@@ -64,35 +67,27 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	}
 	// What an earlier release made of this record can be what another record of the file now is.
 	post.Former = slices.DeleteFunc(slices.Clone(post.Former), func(v archive.Version) bool { return s.holds(v.Text, v.Time) })
-	p := plan{draft: api.Draft{Text: post.Text, Time: post.Time}}
-	mark, marked := source.MarkOf(sourceOf(post), post.Edited), sourceOf(post) != "" && isTimed(post)
+	p := plan{draft: api.Draft{Text: post.Text, Time: post.Time}, edited: post.Edited}
+	mark, marked := markOf(post)
 	if marked {
 		p.draft.Payload = mark.Payload()
 	}
-	edited := !post.Edited.IsZero() || post.Service != "" && isTimed(post)
+	edited := mayBeEdited(post)
 
-	var same, older, unknown []api.Post
+	var same, older, unknown, corrected []api.Post
 	for _, other := range there {
-		its, hasMark := source.Parse(other.Payload)
-		switch related := marked && hasMark && its.ID == mark.ID; {
-		case other.Time.Unix() != post.Time.Unix() && s.holds(other.Text, other.Time):
-			// It is another post of this file, even if it has the same text.
-		case isCopy(other, post) && (!related || its.Edited >= mark.Edited):
+		switch s.kinship(other, post) {
+		case unrelated:
+		case sameText:
 			same = append(same, other)
-		case !mayShareASecond(other.Time, post.Time):
-			// It only shares the minute, or the time that an earlier release read.
-		case !isCopy(other, post) && s.holds(other.Text, other.Time):
-			// It is another post of this file.
-		case related && post.Service != "":
-			unknown = append(unknown, other)
-		case related && its.Edited >= mark.Edited:
+		case laterVersion:
 			return plan{draft: offerOf(other), leftOut: otherVersion, rival: other.ID}
-		case related:
+		case olderVersion:
 			older = append(older, other)
-		case post.Service != "" && s.isNewest:
-			// It may be another service's, and so is never replaced.
-		case len(other.Payload) == 0 || hasMark && !marked:
+		case maybeVersion:
 			unknown = append(unknown, other)
+		case maybeCorrection:
+			corrected = append(corrected, other)
 		}
 	}
 
@@ -103,6 +98,8 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	case len(same) > 0:
 		p.draft = offerOf(same[0])
 	case len(older) > 0:
+	case len(corrected) > 0:
+		return plan{leftOut: otherVersion, rival: corrected[0].ID}
 	case edited && isTimed(post) && s.isNewest && len(unknown) == 1 && ofItsSecond == 0:
 		older = unknown
 	case len(unknown) > 0 && (edited || marked && s.hasSeconds):
@@ -126,25 +123,78 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	return p
 }
 
+// A kinship is what one of the network's posts is to a row.
+type kinship int
+
+const (
+	unrelated kinship = iota
+	sameText
+	olderVersion
+	laterVersion
+	maybeVersion
+	// maybeCorrection may be the row as the member has corrected it, and so is neither replaced nor joined by it.
+	maybeCorrection
+)
+
+func (s *survey) kinship(other api.Post, post archive.Record) kinship {
+	mark, marked := markOf(post)
+	its, hasMark := source.Parse(other.Payload)
+	related, isCorrected := marked && hasMark && its.ID == mark.ID, isCorrectedSince(other, post.Edited)
+	isLater := its.Edited >= mark.Edited || isCorrected
+	isRow := s.holds(other.Text, other.Time)
+	if !other.Edited.IsZero() && hasMark && s.sources[its.ID] {
+		if !related {
+			return unrelated
+		}
+		isRow = false
+	}
+	switch {
+	case other.Time.Unix() != post.Time.Unix() && isRow:
+		return unrelated // it is another post of this file, even if it has the same text
+	case isCopy(other, post) && (!related || isLater):
+		return sameText
+	case !mayShareASecond(other.Time, post.Time):
+		return unrelated // it only shares the minute, or the time that an earlier release read
+	case !isCopy(other, post) && isRow:
+		return unrelated
+	case related && post.Service == "" && isLater:
+		return laterVersion
+	case related && post.Service == "":
+		return olderVersion
+	case len(other.Payload) > 0 && !hasMark:
+		return unrelated // it is an app's
+	case isCorrected && !wouldHaveIDOf(other, post):
+		return maybeCorrection
+	case !related && post.Service != "" && s.isNewest:
+		return unrelated // it may be another service's, and so is never replaced
+	case related || !hasMark || !marked:
+		return maybeVersion
+	}
+	return unrelated
+}
+
+// isCorrectedSince reports whether the member has edited a post here, and not before some edit at its source.
+func isCorrectedSince(post api.Post, edited time.Time) bool {
+	return !post.Edited.IsZero() && post.Edited.Unix() >= edited.Unix()
+}
+
+// wouldHaveIDOf reports whether a row gets a post's very id if it is a version of that, and so cannot double it.
+func wouldHaveIDOf(other api.Post, post archive.Record) bool {
+	_, marked := markOf(post)
+	return !marked && !mayBeEdited(post) && len(post.Former) == 0 && len(other.Payload) == 0 &&
+		other.Time.Equal(post.Time.Truncate(time.Microsecond))
+}
+
+func mayBeEdited(post archive.Record) bool {
+	return !post.Edited.IsZero() || post.Service != "" && isTimed(post)
+}
+
+func markOf(post archive.Record) (mark source.Mark, marked bool) {
+	return source.MarkOf(sourceOf(post), post.Edited), sourceOf(post) != "" && isTimed(post)
+}
+
 // sourceOf returns what a post's mark names, or "" if it gets none.
 func sourceOf(post archive.Record) string { return cmp.Or(post.SourceID, post.Service) }
-
-// planNative keeps a post that is there already out of the import, or taking that back would delete the original.
-func (s *survey) planNative(post archive.Record, there []api.Post) plan {
-	for _, other := range there {
-		native := &archive.Native{Labels: other.Labels, Payload: other.Payload}
-		isSame := archive.Record{Text: other.Text, Time: other.Time, Native: native}.Fingerprint() == post.Fingerprint()
-		if isSame {
-			return plan{leftOut: alreadyThere, rival: other.ID}
-		} else if isEdited := !other.Edited.IsZero() || !post.Native.Edited.IsZero(); isEdited && other.ID == post.Native.ID {
-			return plan{leftOut: otherVersion, rival: other.ID}
-		}
-	}
-	return plan{draft: api.Draft{
-		Text: post.Text, Time: post.Time, Labels: post.Native.Labels, Payload: post.Native.Payload,
-		UnlessDeleted: s.heedsItsTime(post), EditOf: api.EditedAs(post.Native.ID, post.Native.Edited),
-	}}
-}
 
 // offerOf is a draft that publishes nothing, and makes a post a part of this import.
 func offerOf(post api.Post) api.Draft {

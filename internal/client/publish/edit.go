@@ -45,14 +45,16 @@ func (p *Publisher) ComposeEdit(
 	return Revising{edit, base}, nil
 }
 
-// asEdit signs an exported edit again. Under another key or date it is only a new post.
+// asEdit signs an exported edit again. Under another key or date its ID keeps only the lineage.
 func (p *Publisher) asEdit(author posting.Signer, post *posting.Record, of api.Edited) (*posting.Record, error) {
 	id, err := posting.ParseID(of.ID)
 	switch {
-	case err != nil || !id.By(post.Author) || id.Order() != post.ID.Order():
-		return post, err
+	case err != nil:
+		return nil, err
 	case of.Time.After(p.Verifier.Now().Add(FutureSlack)):
 		return nil, posting.ErrFuture
+	case !id.By(post.Author) || id.Order() != post.ID.Order():
+		id = post.ID.WithLineage(id.Lineage())
 	}
 	first := *post
 	first.ID = id

@@ -1,0 +1,259 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/world"
+)
+
+// A mover imports, edits and exports as one identity.
+type mover struct {
+	w    *world.World
+	peer *world.Peer
+	key  string
+}
+
+// someDay is before 2000, which is the present in a synctest bubble.
+var someDay = time.Date(1999, 3, 1, 0, 0, 0, 0, time.UTC)
+
+func asMover(t *testing.T, test func(mover)) {
+	world.InWorld(t, 6, 1000, func(_ *testing.T, w *world.World) { test(mover{w: w, peer: w.Phone()}.as("first")) })
+}
+
+func (m mover) as(name string) mover {
+	m.key = world.Must(m.peer.CreateIdentity(m.w.Ctx, name, "")).Key
+	return m
+}
+
+func (m mover) post(text string, at time.Time) string {
+	return m.w.Save(m.peer, api.Draft{Text: text, Time: at, As: m.key}).ID
+}
+
+func (m mover) edit(id, text string) {
+	world.Must(m.peer.Edit(m.w.Ctx, id, api.Edit{Text: text, As: m.key}))
+}
+
+func (m mover) delete(ids ...string) {
+	for _, id := range ids {
+		world.Must(m.peer.Delete(m.w.Ctx, id, m.key))
+	}
+}
+
+func (m mover) file(name, content string) string {
+	path := filepath.Join(m.w.T.TempDir(), name)
+	world.Must(0, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+func (m mover) export() string {
+	time.Sleep(world.Due)
+	var lines bytes.Buffer
+	world.Must(api.Export(m.w.Ctx, m.peer, m.key, &lines))
+	return m.file("posts.jsonl", lines.String())
+}
+
+func (m mover) importing(flags importFlags, file string) importState {
+	return m.importingBy(m.peer, flags, file)
+}
+
+func (m mover) importingBy(peer importTarget, flags importFlags, file string) importState {
+	im := newImporter(peer, m.key, "again")
+	world.Must(0, im.noteWaiting(m.w.Ctx))
+	world.Must(0, im.run(m.w.Ctx, world.Must(flags.survey(m.w.Ctx, file, m.w.T.Output()))))
+	time.Sleep(world.Due)
+	return im.snapshot()
+}
+
+// has checks the identity's texts, and returns their ids in the same order.
+func (m mover) has(want ...string) (ids []string) {
+	m.w.T.Helper()
+	time.Sleep(world.Due)
+	posts := world.Must(m.peer.Search(m.w.Ctx, api.Request{Query: "from:" + m.key})).Results
+	slices.SortFunc(posts, func(a, b api.Post) int { return bytes.Compare([]byte(a.Text), []byte(b.Text)) })
+	var texts []string
+	for _, post := range posts {
+		texts, ids = append(texts, post.Text), append(ids, post.ID)
+	}
+	if !slices.Equal(texts, want) {
+		m.w.T.Fatalf("the author has %q, want %q", texts, want)
+	}
+	return ids
+}
+
+func (m mover) table(rows string) string { return m.file("posts.csv", "id,text,time,edited_at\n"+rows) }
+
+func (m mover) threads(text string) string {
+	const posts = `{"text_post_app_text_posts":[{"media":[{"uri":"","creation_timestamp":920000001,"title":%q}]}]}`
+	return m.file("threads_and_replies.json", fmt.Sprintf(posts, text))
+}
+
+const (
+	firstRow  = "7,canoe 555,1999-03-01 09:00:07,\n"
+	editedRow = "7,canoe 556,1999-03-01 09:00:07,1999-03-02 09:00:00\n"
+)
+
+func TestNoImportUndoesALaterCorrection(t *testing.T) {
+	asMover(t, func(m mover) {
+		noID := m.table(editedRow[1:])
+		for i, files := range [][]string{
+			{m.table(firstRow), m.table(editedRow), m.table(",canoe 555,1999-03-01 09:00,\n"), noID},
+			{m.table(editedRow), m.table(firstRow), m.table("8" + firstRow[1:])},
+			{m.threads("canoe 555"), m.threads("canoe 556")},
+			{m.table(",canoe 555,1999-02-26 03:33:21,\n"), m.threads("canoe 555")},
+			{noID},
+		} {
+			m := m.as(fmt.Sprint("key", i))
+			m.importing(importFlags{}, files[0])
+			id := m.w.FindAll(m.peer, "from:"+m.key, 10)[0]
+			m.edit(id, "sold")
+			for _, file := range files {
+				m.importing(importFlags{}, file)
+				m.importing(importFlags{newest: true}, file)
+				if m.has("sold")[0] != id {
+					t.Errorf("case %d: the post has another id", i)
+				}
+			}
+		}
+	})
+}
+
+func TestAnEditAtTheSourceReplacesAnEarlierCorrection(t *testing.T) {
+	asMover(t, func(m mover) {
+		m.importing(importFlags{}, m.table(firstRow))
+		m.edit(m.has("canoe 555")[0], "sold")
+		time.Sleep(time.Minute)
+		m.importing(importFlags{}, m.table("7,unsold,1999-03-01 09:00:07,"+time.Now().Format(time.RFC3339)+"\n"))
+		m.has("unsold")
+	})
+}
+
+func TestACorrectedPostIsKnownByItsMarkAmongThoseOfItsSecond(t *testing.T) {
+	asMover(t, func(m mover) {
+		m.importing(importFlags{}, m.table(firstRow))
+		m.edit(m.has("canoe 555")[0], "sold")
+		m.importing(importFlags{}, m.table(editedRow+"8,sold,1999-03-01 09:00:07,\n9,oars,1999-03-01 09:00:07,\n"))
+		m.has("oars", "sold", "sold")
+	})
+}
+
+// interrupted acts while an import offers a post.
+type interrupted struct {
+	*world.Peer
+	act func()
+}
+
+func (p interrupted) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error) {
+	p.act()
+	return p.Peer.Publish(ctx, draft)
+}
+
+func TestAnImportYieldsToACorrectionThatIsMadeWhileItRuns(t *testing.T) {
+	asMover(t, func(m mover) {
+		m.importing(importFlags{}, m.table(firstRow))
+		id := m.has("canoe 555")[0]
+		state := m.importingBy(interrupted{m.peer, func() { m.edit(id, "sold") }}, importFlags{}, m.table(editedRow))
+		if m.has("sold"); len(state.leftOut) != 1 || state.saved+state.replaced > 0 {
+			t.Errorf("%+v", state)
+		}
+	})
+}
+
+func TestPostsThatWereEditedToOneTextStayApart(t *testing.T) {
+	asMover(t, func(m mover) {
+		m.post("sold", someDay)
+		m.edit(m.post("canoe", someDay), "sold")
+		early := m.export()
+		m.edit(m.post("bicycle", someDay), "sold")
+		late, other := m.export(), m.as("other")
+		for _, file := range []string{early, late, late} {
+			other.importing(importFlags{}, file)
+		}
+		other.has("sold", "sold", "sold")
+		m.w.Purge(m.peer, api.Purge{Import: "again", As: "other"})
+		other.has()
+
+		m.delete(m.has("sold", "sold", "sold")[1:]...)
+		for range 2 {
+			m.importing(importFlags{restore: true}, late)
+			m.has("sold", "sold", "sold")
+		}
+	})
+}
+
+func TestExportsFromAroundAnEditMakeOnePost(t *testing.T) {
+	asMover(t, func(m mover) {
+		for i, at := range []time.Time{{}, someDay} {
+			name := fmt.Sprint("key", i)
+			m := m.as(name)
+			id := m.post("key under pot", at)
+			m.post("beans", at)
+			before := m.export()
+			m.edit(id, "key with neighbour")
+			m.post("peas", at)
+			after := m.export()
+
+			newerFirst, olderFirst := m.as(name+"newer"), m.as(name+"older")
+			m.w.Purge(m.peer, api.Purge{All: true, As: name})
+			for _, file := range []string{after, before, after} {
+				newerFirst.importing(importFlags{}, file)
+				m.importing(importFlags{restore: true}, file)
+			}
+			newerFirst.has("beans", "key with neighbour", "peas")
+			m.has("beans", "key with neighbour", "peas")
+			olderFirst.importing(importFlags{}, before)
+			olderFirst.importing(importFlags{}, after)
+			olderFirst.has("beans", "key under pot", "peas")
+
+			joined := m.as(name + "joined")
+			both := slices.Concat(world.Must(os.ReadFile(before)), world.Must(os.ReadFile(after)))
+			joined.importing(importFlags{}, m.file("both.jsonl", string(both)))
+			joined.has("beans", "key with neighbour", "peas")
+		}
+	})
+}
+
+func TestAnOldExportKnowsAPostThatWasRestoredEditedAndRestoredAgain(t *testing.T) {
+	asMover(t, func(m mover) {
+		id := m.post("key under pot", someDay)
+		old := m.export()
+		m.delete(id)
+		m.importing(importFlags{restore: true}, old)
+		id = m.has("key under pot")[0]
+		m.edit(id, "key with neighbour")
+		recent := m.export()
+		m.delete(id)
+		m.importing(importFlags{restore: true}, recent)
+		m.importing(importFlags{restore: true}, old)
+		m.has("key with neighbour")
+	})
+}
+
+func TestARestoreKeepsEqualPostsApart(t *testing.T) {
+	asMover(t, func(m mover) {
+		for _, microseconds := range []time.Duration{0, 1, 2, 4} {
+			m.post("ferry", someDay.Add(microseconds*time.Microsecond))
+		}
+		file, all := m.export(), slices.Repeat([]string{"ferry"}, 4)
+		for _, deleted := range []int{1, 4, 0, 4} {
+			m.delete(m.has(all...)[4-deleted:]...)
+			m.importing(importFlags{restore: true}, file)
+		}
+		m.has(all...)
+	})
+}
+
+func TestAnImportLeavesOutAListOfMutes(t *testing.T) {
+	const line = `{"format":"murmur","time":"1999-03-01T00:00:00Z","text":%q,"labels":[%s]}` + "\n"
+	checkFiles(t, fileCase{
+		name: "posts.jsonl", want: []string{"a post"}, says: "2 of a list of mutes",
+		content: fmt.Sprintf(line+line+line, "", `"has:mutes"`, "", `"has:follows","has:mutes"`, "a post", `"has:mutes"`),
+	})
+}

@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/app/archive"
+	"github.com/murmur-search/murmur/internal/data/posting"
+)
+
+// A line of Murmur's own export is known by its id. Its copy under another key or date has the id's lineage if the
+// line is edited, and otherwise an id that follows from its text.
+
+// exportedRows tell which of the network's posts an export accounts for.
+type exportedRows struct {
+	lineages map[posting.Lineage]bool
+	// unedited leaves out the microseconds, which a restore changes.
+	unedited map[archive.Fingerprint]bool
+}
+
+// idOf returns the zero ID for a line that has none.
+func idOf(encoded string) posting.ID {
+	id, _ := posting.ParseID(encoded)
+	return id
+}
+
+// content stands for all that makes a post's first version.
+func content(text string, at time.Time, labels []string, payload []byte) archive.Fingerprint {
+	return archive.Record{Text: text, Time: at, Native: &archive.Native{Labels: labels, Payload: payload}}.Fingerprint()
+}
+
+func (rows *exportedRows) add(row archive.Record) {
+	if rows.lineages == nil {
+		rows.lineages, rows.unedited = map[posting.Lineage]bool{}, map[archive.Fingerprint]bool{}
+	}
+	rows.lineages[idOf(row.Native.ID).Lineage()] = true
+	if row.Native.Edited.IsZero() {
+		rows.unedited[content(row.Text, row.Time.Truncate(time.Second), row.Native.Labels, row.Native.Payload)] = true
+	}
+}
+
+func (rows *exportedRows) accountFor(post api.Post) bool {
+	return rows.lineages[idOf(post.ID).Lineage()] ||
+		post.Edited.IsZero() && rows.unedited[content(post.Text, post.Time.Truncate(time.Second), post.Labels, post.Payload)]
+}
+
+// planNative keeps a post that is there already out of the import, or taking that back would delete the original.
+func (s *survey) planNative(row archive.Record, there []api.Post) plan {
+	switch other, found := s.versionAmong(there, row); {
+	case found && other.Text == row.Text:
+		return plan{leftOut: alreadyThere, rival: other.ID}
+	case found:
+		return plan{leftOut: otherVersion, rival: other.ID}
+	}
+	return plan{draft: api.Draft{
+		Text: row.Text, Time: row.Time, Labels: row.Native.Labels, Payload: row.Native.Payload,
+		UnlessDeleted: s.heedsItsTime(row), EditOf: api.EditedAs(row.Native.ID, row.Native.Edited),
+	}}
+}
+
+// versionAmong finds a version of a row.
+func (s *survey) versionAmong(there []api.Post, row archive.Record) (version api.Post, found bool) {
+	id, isEdited := idOf(row.Native.ID), !row.Native.Edited.IsZero()
+	isRedated := id != posting.ID{} && id.Order() != posting.OrderAt(row.Time)
+	// An edit keeps its post's time, labels and payload.
+	hasAllBut := func(text string, other api.Post) bool {
+		return content(text, other.Time, other.Labels, other.Payload) ==
+			content(row.Text, row.Time, row.Native.Labels, row.Native.Payload)
+	}
+	byID := func(other api.Post) bool {
+		return (isEdited || !other.Edited.IsZero()) && idOf(other.ID).Lineage() == id.Lineage()
+	}
+	byText := func(other api.Post) bool { // a restored copy is the import's own, and is offered again
+		return !isEdited && other.Edited.IsZero() && !isRedated && hasAllBut(other.Text, other)
+	}
+	// Nothing links an edit to a copy of its first version that has another id. Only their time does.
+	byTime := func(other api.Post) bool {
+		isMoved := isRedated || idOf(other.ID).Author() != id.Author()
+		isTimeRare := row.Time.Nanosecond() >= int(time.Millisecond) // a day or a second may have many posts
+		return isEdited && (isMoved || isTimeRare) && hasAllBut(row.Text, other) && !s.exported.accountFor(other)
+	}
+	for _, isVersion := range []func(api.Post) bool{byID, byText, byTime} {
+		if i := slices.IndexFunc(there, isVersion); i >= 0 {
+			return there[i], true
+		}
+	}
+	return version, false
+}
