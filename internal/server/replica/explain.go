@@ -31,8 +31,16 @@ func (r *Replica) Explain(p ring.Position) string {
 		} else if report, ok := partner.reportOn(s.span); !ok {
 			fmt.Fprintf(&line, "heard %v no report,", ago(partner.heard))
 		} else {
-			fmt.Fprintf(&line, "heard %v copied %v agrees %t leased %t,",
-				ago(partner.heard), ago(partner.asked), report.Named == s.name, report.Leased)
+			var fetched, copied time.Duration
+			progress := r.repair.progressIn(partner.source, s.span)
+			if a := partner.before(progress.unfetched); a != nil {
+				fetched = a.asked
+			}
+			if a := partner.before(progress.uncopied); a != nil {
+				copied = a.asked
+			}
+			fmt.Fprintf(&line, "heard %v fetched %v copied %v agrees %t leased %t,",
+				ago(partner.heard), ago(fetched), ago(copied), report.Named == s.name, report.Leased)
 		}
 	}
 	return strings.TrimSuffix(line.String(), ",")

@@ -20,7 +20,7 @@ func keysAt(tag uint64, at ring.Position) map[uint64]shard.Key {
 }
 
 func pollLog(t *testing.T, l *changelog, cursor wire.Cursor, arc ring.Arc) (polled wire.Polled) {
-	if err := l.since(t.Context(), cursor, arc, &polled); err != nil {
+	if err := l.since(t.Context(), cursor, arc, wire.MaxChanges, &polled); err != nil {
 		t.Error(err)
 	}
 	if len(polled.Changes) > wire.MaxChanges || len(polled.Changed) > wire.MaxStretches {
@@ -49,10 +49,13 @@ func TestANeighbourHearsOfEveryChangeOnItsArc(t *testing.T) {
 			for more := true; more; {
 				polled := pollLog(t, l, cursor, arc)
 				cursor, more, changed = polled.Cursor, polled.More, changed.plus(polled.Changed...)
-				for _, tag := range polled.Changes {
+				for i, tag := range polled.Changes {
 					at, due := unheard[tag]
 					if key, ok := l.key(tag); !due || !ok || key != keysAt(tag, at)[tag] {
 						t.Fatalf("change %d is repeated, off the arc or not to be fetched", tag)
+					}
+					if !contains(polled.Places.At(arc, i), at) {
+						t.Fatalf("change %d is not at its place", tag)
 					}
 					delete(unheard, tag)
 					byTag++
@@ -101,14 +104,14 @@ func TestAPollListsWhatTheStoreShowsWithoutWaitingForTheDisk(t *testing.T) {
 		l.begin(keysAt(3, 5), false)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if l.since(ctx, cursor, ring.Arc{}, new(wire.Polled)) == nil {
+		if l.since(ctx, cursor, ring.Arc{}, wire.MaxChanges, new(wire.Polled)) == nil {
 			t.Error("a poll was answered without an entry that the store shows")
 		}
 		time.AfterFunc(time.Second, func() { l.finish(kept, true) })
 		if polled := pollLog(t, l, cursor, ring.Arc{}); !slices.Equal(polled.Changes, []uint64{1, 2}) {
 			t.Errorf("got %+v", polled)
 		}
-		if unknown := l.unknown([]uint64{1, 2}); !slices.Equal(unknown, []uint64{2}) {
+		if unknown := l.arrearsIn(&wire.Polled{Changes: []uint64{1, 2}}, ring.Arc{}, 0).tags(); !slices.Equal(unknown, []uint64{2}) {
 			t.Errorf("we would fetch %v, want only the entry whose sync failed", unknown)
 		}
 	})

@@ -7,7 +7,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
-	"github.com/murmur-search/murmur/internal/dht/lease"
 	"github.com/murmur-search/murmur/internal/dht/standing"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
 )
@@ -67,11 +66,12 @@ func (l *leasing) isMissed(t *table, now time.Duration) bool {
 }
 
 // goesOnWithoutUs reports whether the peer is not in a stretch's set, and has no sign that its replicas lack a quorum
-// of leases. One that answers gives its report only once its backlog is here. It needs Replica.mu.
+// of leases. Being too busy to answer is no sign, and a report is one only once its backlog is here.
+// It needs Replica.mu.
 func (l *leasing) goesOnWithoutUs(s *stretch, now time.Duration) bool {
 	return !s.Named.Has(l.self) && quorum.Count(s.Named.Replicas(), func(replica peerid.Peer) bool {
 		p := l.partners[replica.ID]
-		return p == nil || p.silent == 0 && (p.asked == 0 || now-p.asked >= lease.Term || p.leasedOn(s.span))
+		return p == nil || (p.silent == 0 || now-p.replied < ageing) && (!l.fetchedAnswer(p, s.span).isFresh(now) || p.leasedOn(s.span))
 	}) >= ring.Quorum
 }
 

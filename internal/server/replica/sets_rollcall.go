@@ -127,16 +127,16 @@ func (l *leasing) takeAttendance(s *stretch) {
 	defer l.mu.Unlock()
 	for _, m := range s.roll.ask {
 		p := l.partners[m.ID]
-		if p == nil || p.attendance == nil || p.asked < s.roll.began || p.attendedSince > s.CallSince() || p.source.lying() ||
-			len(spans{s.span}.minus(p.covered...)) > 0 || l.handovers.offers.AnyOpenBy(m.ID, s.span) {
+		if p == nil || p.source.lying() || !p.covers(s.span) || l.handovers.offers.AnyOpenBy(m.ID, s.span) {
 			continue
 		}
-		if uncopied, _ := l.repair.uncopied(p.source, s.span); uncopied {
+		a := p.before(l.repair.progressIn(p.source, s.span).uncopied)
+		if a == nil || a.attendance == nil || a.asked < s.roll.began || a.attendedSince > s.CallSince() {
 			continue
 		}
-		present := lease.Present{Report: lease.Report{From: m.ID, Asked: p.asked}, Attendance: *p.attendance, Member: m}
+		present := lease.Present{Report: lease.Report{From: m.ID, Asked: a.asked}, Attendance: *a.attendance, Member: m}
 		rival, loss := false, lease.Loss{}
-		for _, reported := range p.stretches {
+		for _, reported := range a.stretches {
 			if _, hit := overlap(reported.Span, s.span); hit && !reported.Bare {
 				if rival = rival || reported.Named != s.name; !reported.History.Proven {
 					present.History, present.Restarted = reported.History, true
@@ -147,8 +147,8 @@ func (l *leasing) takeAttendance(s *stretch) {
 			}
 		}
 		present.Loss = loss
-		if p.memory != nil {
-			present.Memory = *p.memory
+		if a.memory != nil {
+			present.Memory = *a.memory
 		}
 		if i := slices.IndexFunc(s.roll.present, func(known lease.Present) bool { return known.From == m.ID }); i >= 0 {
 			s.roll.present = slices.Clone(s.roll.present)
@@ -158,7 +158,7 @@ func (l *leasing) takeAttendance(s *stretch) {
 			if !rival && s.MaySaveUnseen(m.ID) { // its disk may since have lost those writes
 				known.Report, known.Restarted, known.CopyUntil = present.Report, present.Restarted, present.CopyUntil
 			}
-		} else if !rival && (p.memory != nil || !present.Restarted) {
+		} else if !rival && (a.memory != nil || !present.Restarted) {
 			s.roll.present = append(slices.Clip(s.roll.present), present)
 		}
 	}

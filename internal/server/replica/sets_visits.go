@@ -184,8 +184,8 @@ func (r *Replica) isCopying(from peerid.ID, s span) bool {
 	if p == nil {
 		return false
 	}
-	uncopied, withheld := r.repair.uncopied(p.source, s)
-	return uncopied && !withheld
+	progress := r.repair.progressIn(p.source, s)
+	return progress.comparing && !progress.withheld
 }
 
 // receive starts a visit's comparison if need be, and waits a moment for its result.

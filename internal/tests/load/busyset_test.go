@@ -14,6 +14,7 @@ import (
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
 )
@@ -78,5 +79,56 @@ func TestABusySetThatLosesTwoReplicasGoesOnSaving(t *testing.T) {
 				t.Errorf("a writer has %d posts pending, a minute after the losses", left)
 			}
 		}
+	})
+}
+
+// The same range. Its sleepers wake over a thousand posts behind, while their stand-ins are still making their copies.
+func TestABusyRangeGoesOnSavingAfterThreeNaps(t *testing.T) {
+	Long(t)
+	InEmptyWorld(t, func(*node.Config) {}, func(t *testing.T, w *World) {
+		const rate, seconds, lastSeconds = 60, 60, 20
+		w.Grow(20)
+		time.Sleep(30 * time.Second)
+		ranked := slices.SortedFunc(slices.Values(w.Peers), byPlaceFrom(shard.Word("rain").Shard))
+		w.RestartWith(ranked[:ring.Voters], 8*time.Second, func(cfg *node.Config) { cfg.UploadBitsPerSecond = 200_000 })
+		w.Settle()
+		words, writers := aimAtFirstRange(w, ranked)
+		for i, at := range []time.Duration{time.Second, 8 * time.Second, 16 * time.Second} {
+			time.AfterFunc(at, func() { ranked[i].Host.SetState(simnet.Frozen) })
+			time.AfterFunc(30*time.Second, func() { ranked[i].Host.SetState(simnet.Awake) })
+		}
+		pending := func() (n int) {
+			for _, p := range writers {
+				n += len(Must(p.Pending(w.Ctx)))
+			}
+			return n
+		}
+
+		var posts sync.WaitGroup
+		before, receipts := 0, make([]api.Receipt, seconds*rate)
+		for i := range receipts {
+			if i == (seconds-lastSeconds)*rate {
+				before = pending()
+			}
+			posts.Go(func() {
+				draft := api.Draft{Text: words[i%len(words)] + " " + MarksFor(i) + strings.Repeat("!?", 60)}
+				receipts[i] = Must(writers[i%len(writers)].Publish(w.Ctx, draft))
+			})
+			time.Sleep(time.Second / rate)
+		}
+		saved := lastSeconds*rate + before - pending()
+		t.Logf("%d posts were pending after the naps, and %d were saved in the last %d s", before, saved, lastSeconds)
+		if posts.Wait(); saved < lastSeconds*rate/2 {
+			t.Fatal("that is under half of those that came")
+		}
+		w.Eventually("all posts are saved", func() bool { return pending() == 0 })
+		w.Eventually("the sleepers have caught up", func() bool {
+			return !slices.ContainsFunc(ranked, func(p *Peer) bool { return Must(p.Status(w.Ctx)).Role != api.Storing })
+		})
+		var ofFirstWord []api.Receipt
+		for i := 0; i < len(receipts); i += len(words) {
+			ofFirstWord = append(ofFirstWord, receipts[i])
+		}
+		w.Expect(words[0], ofFirstWord...)
 	})
 }

@@ -1,6 +1,6 @@
 # A busy range lost every lease, and saved nothing for a minute
 
-**Open,** with four causes fixed. **Found by** a storm on 100,000 peers (d9ae4380).
+**Fixed,** in several steps. [The last](#a-date-for-each-stretch) went to the root. **Found by** a storm on 100,000 peers (d9ae4380).
 
 **How it showed.** Four of 50,000 ranges had no quorum for writes when the audit ended, 76 s after the traffic. In one, all five replicas were honest and awake, and all were `catching-up` from 58 s on, but for moments.
 None said `replicas_lost`. A replica that lacks votes says that within 25 s, so these probably had their votes and waited for copies. The run kept no logs, so that is an inference, and we do not know which shards lay there.
@@ -13,7 +13,7 @@ Three replicas freeze at 1, 8 and 16 s, and all wake at 30 s. From 40 s no repli
 | Cause | State |
 |---|---|
 | A replica that is behind fetches from the share Vital, whose weight is 4. Pages has 24 and Storing 18, and both go on being spent while nobody can serve. | Fixed: Copying, with 36, pays when Vital is short. |
-| A partner's changes are one list for all its stretches. While any are unfetched its report counts nowhere, so the quiet ranges beside a busy one lapse too. | Open: `TestKnownBugOneUnfetchedPostEndsAReplicasLeasesOnQuietRanges` |
+| A partner's changes are one list for all its stretches. While any are unfetched its report counts nowhere, so the quiet ranges beside a busy one lapse too. | Fixed: see [below](#a-date-for-each-stretch). |
 | A replica without a lease still stores what writers send. Its fellows must copy that too before they have leases, though none of it was acknowledged. | No cause: it is far worse without. |
 | A copy of over eight entries is logged as a span, so every fellow must compare again. Replicas that had all the data then wait for each other. | Fixed: recent differences are logged by their tags. |
 | Records with old dates or none, such as profiles, were still logged as spans. While they keep coming, each comparison causes the next. | Fixed: see [below](#a-stream-of-undated-records). |
@@ -98,11 +98,48 @@ Here 28 members have a range whose holders upload 250 kbit/s, and whose fifth re
 
 The seconds that remain are want of upload: pulls are refused, and then end until the next poll. `TestAReplicaWithALeaseLogsOldRecordsThatItLackedByTheirTags` fails without the fix.
 
+## A date for each stretch
+
+A tag did not say where its entry lay, and a poll waited for its fetches. So one unfetched entry voided a partner's report for every stretch. And each new span voided the last report, even if the one before had been copied.
+
+**Fix.** A tag comes with two bytes of its place. Polls no longer wait: a goroutine of its own fetches the arrears, those of the stretches that lack least first. Every unfetched tag and uncompared span keeps the date of its poll,
+and a partner's answers of the last 7.5 s are kept. A stretch, or its roll call, goes by the last answer from before the first such date there. `model/copies.pml` checks that rule.
+A tag that cannot be fetched, or too many, now has its own stretch compared, and not all.
+
+**A wrong guess.** We expected that to cure the three naps. It changed nothing there. A trace of every poll and fetch showed four more causes.
+
+| Cause | Fix |
+|---|---|
+| A replica that refused a poll as busy counted as silent. So 5 s after waking, the sleepers took the range for halted and joined, over 1,000 posts behind. That replaced three replicas that had leases. | For that decision a replica is silent only if it has not even refused for 4 s. |
+| Every fellow compared with every sleeper, having dropped its cursor at the eviction. With 200 shards that each lacked their newest posts, one replica made 95 calls in 25 s and finished none of those comparisons. | A fellow keeps a bookmark, and reads the sleeper's log from there. |
+| Standbys and sleepers fetched from the same share as the replicas, and took about 40% of it. | They ask as `needed` while two replicas say that they have no lease. |
+| A list of 1,024 tags was refused by a peer that was short of upload, and was longer at the next beat. Two replicas did not hear each other for 25 s. | Such a peer lists 256. A refused fellow asks again after 0.3 s, and then less and less often. |
+
+The story is the three naps, with posts that go on. Each row adds to those above it. There is one run for each of seeds 1 to 5.
+
+| Change | Pending at 60 s | Saved from 40 to 60 s, of 1,200 |
+|---|---|---|
+| None | 2,452, 2,283, 1,078, 2,125, 1,731 | 0, 39, 1,305, 185, 755 |
+| A date for each stretch | 2,332, 2,227, 2,323, 2,276, 2,181 | 0 on all |
+| Standbys give way, bookmarks for whole partners, lists of 256 | 2,338, 2,103, 2,151, 2,099, 2,198 | 0 on all |
+| Busy is not silent | 1,827, 865, 1,083, 1,078, 933 | 695, 1,258, 1,140, 1,237, 1,119 |
+| Bookmarks with their own cursor, and refused polls repeated | 1,068, 886, 945, 863, 966 | 1,272, 874, 1,014, 1,465, 1,232 |
+
+In the last row three replicas had leases at every sample, 5 s apart, on all seeds. The rows were not taken apart further, so we do not know what the third gains once the sleepers stay out.
+
+**What failed.**
+- Bookmarks that turned the partner's one cursor back. The busy stretch then waited 20 s for the log of a stretch beside it, which is the very fault.
+- Bookmarks only for partners that were dropped. A sleeper that wakes is first polled for its vote alone, which lost its place.
+- Pulling a sleeper's backlog like new posts, and holding comparisons back while a backlog is pulled. Neither changed anything.
+
+The last three rows also logged recent first copies by their tags. We left that out, since the test passes without it.
+
+**Cost.** Two bytes for each tag in a poll. A sleeper stays out for as long as its range has no upload to spare, and standbys fall behind while two replicas catch up.
+
+**Tests.** `TestOneUnfetchedPostLeavesAReplicaItsLeasesOnQuietRanges`, `TestAReplicaGetsLeasesWhileItIsAlwaysComparing`, `TestASleeperThatReturnsIsNotComparedByItsFellows` and `TestABusyRangeGoesOnSavingAfterThreeNaps`.
+
 ## What is left
 
-Replicas that restart together have had no lease, so they still log such a stream as spans. So does a flagged set, for as long as its flag lasts, which we have not run. With three restarted in that story, and no forger, all six seeds recovered, after 23 to 56 s.
+Replicas that restart together have had no lease, so they still log a stream of undated records as spans. So does a flagged set. With three restarted in that story, and no forger, all six seeds recovered after 23 to 56 s. We have not rerun that since spans have dates.
 
-The three naps still stop the range for up to about 45 s. Its sleepers return to the set while over 1,000 posts behind, and catch up little faster than new posts come.
-
-A tag does not say where its entry lies, so one unfetched entry voids a partner's report for every stretch. To mend that, a poll must name the stretches that its tags lie in, and must not wait for its fetches.
-A partner then needs a date for each stretch, where leases and roll calls now share one. We have not tried it.
+The log is still one list. A replica that is far behind it has no new answer for any stretch until it has read to the end, which takes 11 bytes an entry.
