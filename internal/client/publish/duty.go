@@ -206,11 +206,19 @@ func (j *job) needed() context.Context {
 
 // inLine returns the place of a round that has waited since some time. While writes queue, an author's
 // device is far likelier to be slow than gone, so the holders that would repeat its work go last.
+// Among themselves they take turns by author.
 func (j *job) inLine(since time.Time) time.Time {
-	if j.follows() {
-		return since.Add(dutyLasts)
+	if !j.follows() {
+		return since
 	}
-	return since
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, other := range j.jobs {
+		if other.turn < j.turn && other.record.Author == j.record.Author {
+			since = since.Add(dutyPause)
+		}
+	}
+	return since.Add(dutyLasts)
 }
 
 // follows reports whether this is a duty at which somebody else has had the first go.

@@ -50,9 +50,9 @@ func TestEditsThatCannotBeFinishedStopNoOtherDuty(t *testing.T) {
 				w.plant(w.members, shard.Entry{Shard: wordShard(), Record: post}, w.purgeOf(post))
 				w.plant(w.members[:1], shard.Entry{Shard: w.writersShard(), Record: post})
 				w.start()
-				time.Sleep(4 * due)
+				time.Sleep(due)
 				w.expectNoPostOfTheWriter()
-				time.Sleep(time.Minute)
+				time.Sleep(90 * time.Second)
 				if left := w.members[0].store.Count(store.Outbox); left > authors*c.posts {
 					w.Errorf("%d duties are left for %d edits", left, authors*c.posts)
 				}

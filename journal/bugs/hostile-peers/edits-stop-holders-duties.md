@@ -11,6 +11,7 @@
 - One duty completes an edit, and the others end with their retractions. It gives up once the edit has lacked nothing but a loan for ten minutes: an author who uses every slot has a device that can finish it.
 - The next place goes to the author who has fewest. One with two more than that gives up a place at once.
 - A duty whose attempt got nowhere gives its place to any that has never run, and after its pause to any at all. That also covers words whose replicas are away, and cards.
+- In the line for upload, a duty stands further back for each earlier one of its author's. With places alone, the honest duty ran at once and then waited 35 s behind 500 others' rounds.
 
 **Not chosen.** A time slice for every duty. A stopped duty forgets which terms it has reached, so on a thin link a large backlog would never end. A cap for each author alone is passed with more keys.
 
