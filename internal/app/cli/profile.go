@@ -59,7 +59,7 @@ func profileCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if len(answer.Results) == 0 && !answer.Partial && !s.json {
+		if _, gap := answer.Gap(); len(answer.Results) == 0 && !answer.Partial && gap == "" && !s.json {
 			fmt.Fprintln(s.notes, "You have no profile yet. Make one with 'murmur profile --username NAME'.")
 			return nil
 		}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -29,7 +30,9 @@ func trendingCommand() *cobra.Command {
 				}
 				fmt.Fprintf(s.out, "%s  %s, by %s\n", text.Printable(trend.Tag), posts, count(trend.Authors, "author"))
 			}
-			if answer.Partial {
+			if until, gap := answer.Gap(); gap != "" && !answer.Partial {
+				fmt.Fprintf(s.notes, gapNotes[gap], until.Local().Format(time.DateTime))
+			} else if answer.Partial {
 				fmt.Fprintln(s.notes, "Partial: too few peers answered, so others may be busier.")
 			} else if len(answer.Results) == 0 {
 				fmt.Fprintln(s.notes, "No hashtag has been busy in the last hour.")
