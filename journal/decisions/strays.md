@@ -29,7 +29,7 @@ Putting back is what we would build next. It would use the same scan of a store,
 - `Seek` asks a range's replicas for one author's records under any term. Each goes on to the end of its stretch, with a quick read's work at most, and says how far it got. The device goes on from the third highest, so two liars can neither skip a part nor stall it. Records prove themselves.
 - A range in doubt is waited for. One with a loss is not: no search shows what it lacks.
 - A purge seeks after its cutoff, and again until it finds nothing new. The second pass also catches a post that a hand-over moved past the first.
-- A delete or an edit first reads one word of the version that it knows. Any later version has left a trace there, so the ring is asked only for an unknown or outdated post.
+- A delete or an edit first reads one word of the version that it knows. Any later version has left a trace there, so the ring is asked only for an unknown or outdated post. While the shard is only flagged, an outdated post's delete waits.
 - The loss may have taken an earlier purge, and with it the knowledge of its epoch. So the new epoch exceeds that of every listed post, and a stray's epoch does not spare it.
 
 ## Cost
@@ -41,5 +41,5 @@ That is dear for a phone. It falls on the few authors of a lost range, and on ma
 
 - Searches by `from:`, fetches by id and exports still lack the strays, and name the gap.
 - If a post's author's shard and all of its words are lost, and only a word's holders return after the purge, it shows again.
-- An app's cutoff cannot delete a post in the epoch of a lost purge.
-- A delete that is saved while the shard is still flagged, or where only a child with an older version has a loss, can miss an edit that the lost holders had. A purge finds that.
+- An app's cutoff cannot delete a post in the epoch of a lost purge, and its purge is saved all the same. It is signed before any range has been asked.
+- A delete can miss a lost edit if the shard still has an older version, and is only flagged or has the loss in a child. A purge finds that.

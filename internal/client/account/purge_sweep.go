@@ -22,14 +22,16 @@ func (r *purgeRun) sweep(ctx context.Context) error {
 	lostUntil, parts := int64(0), []shard.Shard{shard.Author(r.Author, shard.Posts)}
 	for high := &top; high != nil; {
 		page := a.reader.PostsBy(ctx, r.Author, *high)
-		if r.Until > posting.OrderAt(a.clock.Now().Add(posting.ClockSlack)) && !r.isApps() { // the network's time has gone back
+		timeWentBack := r.Until > posting.OrderAt(a.clock.Now().Add(posting.ClockSlack))
+		if timeWentBack && !r.isApps() {
 			return cmp.Or(a.replacePurge(r.purge, r.heldOffline()), errUnlisted)
 		}
 		if err := r.deletePosts(ctx, r.taken(page.Posts), false); err != nil || page.Waits() {
 			return cmp.Or(err, errUnlisted)
 		}
 		lostUntil, high = max(lostUntil, page.Gap().Until), page.Next
-		parts = append(parts, slices.DeleteFunc(page.Shards, func(s shard.Shard) bool { return slices.Contains(parts, s) })...)
+		isKnown := func(s shard.Shard) bool { return slices.Contains(parts, s) }
+		parts = append(parts, slices.DeleteFunc(page.Shards, isKnown)...)
 	}
 	if !r.Record.IsCutoff() {
 		return nil

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/base/async"
@@ -13,19 +14,25 @@ import (
 // After a loss an author's shard may lack a record, or its later versions. So its word that there is no such post, or
 // no other version, counts only once the terms have been heard.
 
+// traceOf returns what a post's terms hold under its id, or nil. A later version leaves its trace at every one.
+func (p *Publisher) traceOf(ctx context.Context, post *posting.Record) *posting.Record {
+	if post == nil || post.Kind != posting.Post {
+		return nil
+	}
+	for _, term := range shard.TermsOf(post)[1:] {
+		if found, sure := p.Find(ctx, term.Shard, post.ID); found != nil && (sure || found.Sum != post.Sum) {
+			return found
+		}
+	}
+	return nil
+}
+
 // strayVersions returns the versions of a record that lie anywhere, unless a term shows that known is the newest.
 func (p *Publisher) strayVersions(
 	ctx context.Context, author posting.Key, id posting.ID, known *posting.Record,
 ) ([]*posting.Record, error) {
-	if known != nil && known.Kind == posting.Post {
-		for _, term := range shard.TermsOf(known)[1:] { // a later version leaves its trace at every one
-			found, sure := p.Find(ctx, term.Shard, id)
-			if found != nil && found.Sum != known.Sum {
-				break
-			} else if found != nil && sure {
-				return nil, nil
-			}
-		}
+	if trace := p.traceOf(ctx, known); trace != nil && trace.Sum == known.Sum {
+		return nil, nil
 	}
 	return p.seek(ctx, wire.Seek{Author: author, Low: id, High: id})
 }
@@ -34,26 +41,37 @@ func (p *Publisher) strayVersions(
 func (j *job) withStrays(r report) report {
 	subject, content := j.subject, shard.Posts
 	deletes := subject.IsDelete() && !subject.ID.IsCutoff() && (j.knowsTerms() || !r.finished)
-	if !j.heardOfLoss || j.sought || j.isDuty() || !deletes && !subject.IsRemoval() {
+	switch {
+	case j.sought || j.isDuty() || !deletes && !subject.IsRemoval():
 		return r
-	}
-	if subject.Kind == posting.Profile {
+	case deletes && errors.Is(r.err, errInDoubt) && j.isOutdated():
+		return j.seekVersions(r, nil)
+	case !j.heardOfLoss:
+		return r
+	case !deletes:
 		content = shard.People
 	}
-	known, completeness := j.Locate(j.ctx, shard.Author(subject.Author, content), subject.ID)
+	held, completeness := j.Locate(j.ctx, shard.Author(subject.Author, content), subject.ID)
 	if completeness.Waits() {
 		return report{err: errAgain}
 	}
 	if j.sought = completeness.IsWhole(); j.sought {
 		return r
 	}
-	for _, raw := range j.Former {
-		if former, err := posting.Parse(raw); err == nil && former.Kind == posting.Post {
-			known = newestPost(known, former)
-		}
-	}
-	strays, err := j.strayVersions(j.ctx, subject.Author, subject.ID, known)
-	shows := func(stray *posting.Record) bool { return rivals(subject, stray) }
+	return j.seekVersions(r, j.newestFormer(held))
+}
+
+// isOutdated reports whether a delete's post has an edit that the job does not know. Under a flag nothing less is
+// reason to ask the ring, since that waits for the flag's end.
+func (j *job) isOutdated() bool {
+	known := j.newestFormer(nil)
+	trace := j.traceOf(j.ctx, known)
+	return trace != nil && !trace.IsDelete() && trace.Supersedes(known)
+}
+
+func (j *job) seekVersions(r report, known *posting.Record) report {
+	strays, err := j.strayVersions(j.ctx, j.subject.Author, j.subject.ID, known)
+	shows := func(stray *posting.Record) bool { return rivals(j.subject, stray) }
 	switch j.sought = err == nil; {
 	case err != nil || slices.ContainsFunc(strays, shows):
 		return report{err: errAgain, met: append(r.met, strays...)}
@@ -63,12 +81,17 @@ func (j *job) withStrays(r report) report {
 	return r
 }
 
-// newestPost prefers a post to its tombstone, which names no terms.
-func newestPost(known, post *posting.Record) *posting.Record {
-	if known == nil || known.Kind != posting.Post {
-		return post
+// newestFormer returns the newest post among the job's and one other record. A tombstone names no terms.
+func (j *job) newestFormer(other *posting.Record) (newest *posting.Record) {
+	if other != nil && other.Kind == posting.Post {
+		newest = other
 	}
-	return posting.Merge(known, post)
+	for _, raw := range j.Former {
+		if former, err := posting.Parse(raw); err == nil && former.Kind == posting.Post {
+			newest = posting.Merge(newest, former)
+		}
+	}
+	return newest
 }
 
 // findOwn is Find in an author's shard, for a request. A search for strays that outlasts that goes on for its repeat.

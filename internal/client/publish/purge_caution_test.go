@@ -57,6 +57,7 @@ func TestAWaitForItsTurnBreaksAVigilOnlyIfTheDeviceWasAway(t *testing.T) {
 		}
 		return s
 	}
+	idle := vigil{}.resting(time.Second, true)
 	paused := online(5).called(6*time.Second, longestPause)
 	for name, c := range map[string]struct {
 		vigil
@@ -68,8 +69,8 @@ func TestAWaitForItsTurnBreaksAVigilOnlyIfTheDeviceWasAway(t *testing.T) {
 		"a gap after those":       {vigil{}, online(8, 16), true},
 		"the schedule's pause":    {vigil{}, paused, false},
 		"offline in that pause":   {vigil{}, paused.failed(12 * time.Second), true},
-		"a wait for the rate":     {vigil{}.resting(time.Second, true), online(8, 16, 24), true},
-		"a short one":             {vigil{}.resting(time.Second, true).resting(5*time.Second, false), online(8, 16, 24), false},
+		"a wait for the rate":     {idle, online(8, 16, 24), true},
+		"a short one":             {idle.resting(5*time.Second, false), online(8, 16, 24), false},
 	} {
 		const now = 30 * time.Second
 		if broken := c.through(c.spell, now).brokenAt(now); broken != c.broken {

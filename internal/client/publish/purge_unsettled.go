@@ -10,7 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// Unsettled returns some of an author's posts that a part of their shard has deleted, and whose terms may still show them.
+// Unsettled returns some posts that a part of their author's shard has deleted, and that their terms may still show.
 // sure is false if too few replicas have answered.
 func (p *Publisher) Unsettled(
 	ctx context.Context, author posting.Key, in shard.Shard,

@@ -17,11 +17,12 @@ import (
 // plantHalfDoneEdits leaves edits that are on their authors' shards alone, with a duty for each earlier version.
 // No gate lends a slot for them, as when their authors claim all.
 func (w *world) plantHalfDoneEdits(authors, posts, versions int) {
-	w.corrupt(w.members, []trick{on(wire.LendMethod, func(call[wire.Request[wire.Lend], wire.Reply[[]byte]]) (wire.Reply[[]byte], error) {
-		return wire.Reply[[]byte]{}, nil
-	})})
+	type loan = wire.Reply[[]byte]
+	refuse := on(wire.LendMethod, func(call[wire.Request[wire.Lend], loan]) (loan, error) { return loan{}, nil })
+	w.corrupt(w.members, []trick{refuse})
 	for i := range authors * posts {
-		author := posting.Signer{Network: w.rules.ID(), Secret: ed25519.NewKeyFromSeed(fmt.Appendf(nil, "author %25d", i%authors))}
+		secret := ed25519.NewKeyFromSeed(fmt.Appendf(nil, "author %25d", i%authors))
+		author := posting.Signer{Network: w.rules.ID(), Secret: secret}
 		all := []*posting.Record{must(author.Post(time.Now().Add(-time.Hour), fmt.Sprint("first", i)))}
 		for n := range versions {
 			all = append(all, must(author.Edit(all[n], time.Now().Add(-time.Minute), fmt.Sprint("later", n))))

@@ -12,13 +12,14 @@ import (
 
 // stallDuties has the author's replicas admit nothing but the writer's own writes.
 func (w *world) stallDuties() {
-	w.corrupt(w.holdersOf(w.writersShard()), []trick{on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
+	stall := on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
 		reply, err := c.honest()
 		if c.from.ID != w.writer.peer().ID {
 			reply.Body = wire.Ruling{Verdict: wire.Doubtful}
 		}
 		return reply, err
-	})})
+	})
+	w.corrupt(w.holdersOf(w.writersShard()), []trick{stall})
 	for _, d := range w.members {
 		d.rash = true
 	}
@@ -30,7 +31,8 @@ func TestAPurgeFinishesTheDeletesThatAChildHasBegun(t *testing.T) {
 		child, date := w.splitWritersShard()
 		post := must(w.writersKey().Post(date, word))
 		w.stallDuties()
-		w.plantOnHolders(shard.Entry{Shard: wordShard(), Record: post}, shard.Entry{Shard: child, Record: post}, w.purgeOf(post))
+		w.plantOnHolders(shard.Entry{Shard: wordShard(), Record: post}, shard.Entry{Shard: child, Record: post})
+		w.plantOnHolders(w.purgeOf(post))
 		w.startWithoutAppeals()
 		time.Sleep(time.Minute)
 		w.expect([]string{post.ID.String()})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -44,6 +45,12 @@ func (l *lostShard) survives(s shard.Shard) bool {
 
 // lose kills the shard's holders and some devices, and has the operators accept that.
 func (l *lostShard) lose(devices ...*Peer) {
+	l.kill(devices...)
+	l.AcceptLoss(l.members[shardHolders:])
+}
+
+// kill leaves the shard's range flagged.
+func (l *lostShard) kill(devices ...*Peer) {
 	time.Sleep(Due)
 	for _, p := range append(devices, l.members[:shardHolders]...) {
 		l.Kill(p)
@@ -53,7 +60,6 @@ func (l *lostShard) lose(devices ...*Peer) {
 	time.Sleep(2 * Due)
 	l.Retire(left, l.members[:shardHolders])
 	time.Sleep(time.Minute)
-	l.AcceptLoss(left)
 }
 
 func (l *lostShard) expectNothingUnder(words ...string) {
@@ -138,5 +144,38 @@ func TestAnotherDeviceDeletesAndEditsWhatTheAuthorsShardHasLost(t *testing.T) {
 }
 
 func (l *lostShard) survivingName() string {
-	return slices.DeleteFunc(Numbered("heron", 200), func(name string) bool { return !l.survives(shard.Username(name).Shard) })[0]
+	isLost := func(name string) bool { return !l.survives(shard.Username(name).Shard) }
+	return slices.DeleteFunc(Numbered("heron", 200), isLost)[0]
+}
+
+func TestADeleteUnderAFlagWaitsForAnEditThatWasLost(t *testing.T) {
+	beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
+		edited, plain := l.Save(l.laptop, api.Draft{Text: l.words[0]}), l.Save(l.laptop, api.Draft{Text: l.words[1]})
+		Must(l.phone.Edit(l.Ctx, edited.ID, api.Edit{Text: l.words[2]}))
+		l.Drain(l.phone)
+		l.kill(l.phone)
+		Must(l.laptop.Delete(l.Ctx, edited.ID, ""))
+		l.delete(l.laptop, plain.ID)
+		time.Sleep(time.Minute)
+		l.AcceptLoss(l.members[shardHolders:])
+		l.Drain(l.laptop)
+		l.expectNothingUnder(l.words[:3]...)
+	})
+}
+
+func TestKnownBugAnAppsPurgeMissesAPostOfALostEpoch(t *testing.T) {
+	beforeALoss(t, App, func(t *testing.T, l *lostShard) {
+		l.Purge(App(l.phone), api.Purge{All: true})
+		Must(App(l.phone).Publish(l.Ctx, api.Draft{Text: l.words[0], Time: time.Now().Add(-time.Hour)}))
+		l.Drain(l.phone)
+		l.lose(l.phone)
+		l.Purge(App(l.laptop), api.Purge{All: true})
+		time.Sleep(Due)
+		knownbug.Always(t, func() error {
+			if len(l.FindAll(l.laptop, l.words[0], 1)) > 0 {
+				return errors.New("the purge is saved, and the post shows")
+			}
+			return nil
+		})
+	})
 }
