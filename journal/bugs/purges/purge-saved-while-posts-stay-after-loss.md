@@ -15,4 +15,4 @@ A delete by id and an edit got a 404, the removal of her profile left it under i
 
 **Cost.** In [the decision](../../decisions/strays.md#cost). An author with a lasting gap gets exit code 3 from every export.
 
-**Tests.** `TestAPurgeReachesThePostsThatTheirAuthorsShardHasLost`, `TestAPurgeAfterALossTakesThePostsOfALostEpoch`, `TestAnotherDeviceDeletesAndEditsWhatTheAuthorsShardHasLost`, `TestAnExportNamesAnAcceptedGap`.
+**Tests.** `TestAPurgeReachesThePostsThatTheirAuthorsShardHasLost`, `TestAPurgeAfterALossTakesThePostsOfALostEpoch`, `TestAnotherDeviceDeletesAndEditsWhatTheAuthorsShardHasLost`, `TestADeleteUnderAFlagWaitsForAnEditThatWasLost`, `TestAnExportNamesAnAcceptedGap`.
