@@ -55,7 +55,7 @@ func (s self) put(w store.Writer) error {
 		err = w.Put(store.Meta, []byte(metakey.NetworkSecret), s.secret)
 	}
 	return cmp.Or(err, w.Put(store.Meta, []byte(metakey.Self), encoded),
-		replica.MarkCardsDone(w), replica.MarkMigrated(w))
+		replica.MarkCardsDone(w), replica.MarkMigrated(w), replica.MarkEditsPlaced(w))
 }
 
 func loadSelf(st store.Store) (s self, found bool, err error) {

@@ -70,6 +70,8 @@ const (
 	// copy under a late term that may have been deleted.
 	LatePrefix     = "late/"
 	LateCopyPrefix = "late-copy/"
+	// EditsPlaced is there once no edit lies under a term that it drops.
+	EditsPlaced = "replica/edits-placed"
 	// Migration is absent from the first four releases' stores, "owed" during the migration, and empty afterwards.
 	Migration = "replica/late-noted"
 	// OldPostsHeld lists, during the migration, the spans in which the store has all the old posts.
@@ -97,4 +99,6 @@ const (
 	LastTime         = "last time"
 	FamiliarPrefix   = "familiar/"
 	UncheckedPrefix  = "unchecked/"
+	// ProfilesForgotten is there once a gateway has erased profiles that it had shown.
+	ProfilesForgotten = "profiles-forgotten"
 )

@@ -139,6 +139,7 @@ func (w *world) start() {
 		if d.upgraded {
 			w.check(d.store.Update(func(tx store.Writer) error { return tx.Delete(store.Meta, []byte("cards")) }))
 			w.check(d.store.Update(func(tx store.Writer) error { return tx.Delete(store.Meta, []byte(metakey.Migration)) }))
+			w.check(d.store.Update(func(tx store.Writer) error { return tx.Delete(store.Meta, []byte(metakey.EditsPlaced)) }))
 		}
 		conn := d.host.Listen()
 		config := node.Config{Store: d.store, Conn: conn, ClientOnly: !d.Storing, Rand: seeded(d), Verify: verify, Wall: d.wall, UploadBitsPerSecond: d.upload}

@@ -160,7 +160,7 @@ func (r *Replica) keepOldPosts(entries []shard.Entry, bulk bool) error {
 	})
 }
 
-// findDeletes puts tombstones in the place of deleted posts under late terms, and returns those that it is not sure of.
+// findDeletes puts what follows them in the place of deleted or edited posts under late terms, and returns those that it is not sure of.
 // It does not wait until it is, since the author's shard may need this very copy to get a lease.
 func (r *Replica) findDeletes(ctx context.Context, entries []shard.Entry) (unsure []shard.Key) {
 	var looks errgroup.Group
@@ -173,7 +173,7 @@ func (r *Replica) findDeletes(ctx context.Context, entries []shard.Entry) (unsur
 			looks.Go(func() error {
 				found, sure := r.Find(ctx, shard.Author(e.Record.Author, shard.Posts), e.Record.ID)
 				if doubted[i] = !sure; found != nil && deletes(found, e.Record) {
-					e.Record, e.Terms, doubted[i] = found, nil, false
+					*e, doubted[i] = shard.EntryFor(e.Shard, found), false
 				}
 				return nil
 			})
@@ -202,8 +202,8 @@ func (r *Replica) checkKept(ctx context.Context, keys []shard.Key) (done []shard
 		done = append(done, keys[i])
 	}
 	unsure := r.findDeletes(ctx, entries)
-	tombstones := slices.DeleteFunc(entries, func(e shard.Entry) bool { return e.Record.Kind == posting.Post })
-	if r.keep(tombstones, false) != nil {
+	later := slices.DeleteFunc(entries, func(e shard.Entry) bool { return e.Record.IsOriginal() })
+	if r.keep(later, false) != nil {
 		return nil
 	}
 	return slices.DeleteFunc(done, func(key shard.Key) bool { return slices.Contains(unsure, key) })
