@@ -305,3 +305,8 @@ It is one run, of the seed that had failed. The waits are as they were: 203 time
 How long do posts take, which the last two runs of this size could not say? If the machines are quick enough for an audit, are the promises kept?
 
 **Answers** are in [the second table](where-the-time-goes.md#the-second-table).
+
+## 100,000 peers with a date for each stretch, and with logs
+
+**Questions.** On a new seed, does any range still stop saving, now that one unfetched entry no longer ends a replica's other leases? If so, what do its replicas say? Do all machines stop?
+And why did the audit's first searches for the commonest words lack posts? That needs this size. On 600 members, 90 different searches at once for a word with 48 silent lanes were all whole, and a storm on 2,000 peers with 400 posts a second for one word kept the promises.
