@@ -22,7 +22,7 @@ type request struct {
 type corrector struct {
 	*World
 	members, devices []*Peer
-	ids, words       []string
+	words            []string
 	requests         map[string][]request
 	// repeated are the texts that several requests have had, which a listing does not tell apart.
 	repeated map[string]bool
@@ -43,14 +43,11 @@ func (c *corrector) lastWords() map[string]string {
 	return texts
 }
 
-func (c *corrector) act(step int) {
-	device, id := oneOf(c.devices...), oneOf(c.ids...)
-	kind := oneOf("edit", "edit", "edit", "edit", "again", "cancel", "cancel",
-		"link", "link", "restart", "restart", "rare")
-	if kind == "rare" {
-		kind = oneOf("delete", "member")
-	}
-	c.T.Log(time.Now().Format(time.TimeOnly), step, kind, "on", slices.Index(c.devices, device), slices.Index(c.ids, id))
+func (c *corrector) act(step int, id string) {
+	device := oneOf(c.devices...)
+	kind := oneOf("edit", "edit", "edit", "edit", "edit", "again", "again", "cancel", "regret", "regret",
+		"link", "restart", "restart", "restart", oneOf("delete", "member"))
+	c.T.Log(time.Now().Format(time.TimeOnly), step, kind, "on", slices.Index(c.devices, device))
 	switch kind {
 	case "edit":
 		c.edit(device, id, c.newText(step))
@@ -59,9 +56,12 @@ func (c *corrector) act(step int) {
 			c.repeated[text] = true
 			c.edit(device, id, text)
 		}
-	case "delete":
+	case "delete", "regret":
 		Must(device.Delete(c.Ctx, id, ""))
 		c.requests[id] = append(c.requests[id], request{device: device})
+		if kind == "regret" {
+			c.cancel(device, api.PendingWrite{ID: id, Kind: api.DeleteWrite})
+		}
 	case "cancel":
 		if pending := Must(device.Pending(c.Ctx)); len(pending) > 0 {
 			c.cancel(device, oneOf(pending...))
@@ -103,7 +103,7 @@ func (c *corrector) cancel(device *Peer, write api.PendingWrite) {
 func (c *corrector) settle() {
 	for _, i := range rand.Perm(len(c.devices)) {
 		Offline(c.devices[i], false)
-		time.Sleep(time.Minute)
+		time.Sleep(40 * time.Second) // for a fast clock's date to come
 	}
 	last, byVersion := c.lastWords(), func(write api.PendingWrite) bool { return write.Held == api.ByVersion }
 	for _, device := range c.devices {
@@ -123,18 +123,17 @@ func TestTheLastWordOnAPostWinsAmongCancelsWrongClocksAndRestarts(t *testing.T) 
 		}
 		phone := w.Phone()
 		c.devices = []*Peer{phone, w.LaptopOf(phone), w.LaptopOf(phone)}
-		for round := 0; round < 3 && !t.Failed(); round++ {
-			c.ids = nil
-			for i := range 2 {
-				draft := api.Draft{Text: c.newText(-1 - 2*round - i), Time: time.Now()}
-				id := w.Save(phone, draft).ID
-				for _, device := range c.devices[1:] { // so that each can edit it offline
-					w.Save(device, draft)
-				}
-				c.ids, c.requests[id] = append(c.ids, id), []request{{phone, draft.Text}}
+		// Only a round's last requests decide it, so rounds are short.
+		for round := 0; round < 16 && !t.Failed(); round++ {
+			draft := api.Draft{Text: c.newText(-1 - round), Time: time.Now()}
+			var id string
+			for _, device := range c.devices { // so that each can edit it offline
+				id = w.Save(device, draft).ID
+				Offline(device, rand.IntN(4) > 0)
 			}
-			for step := range 30 {
-				c.act(30*round + step)
+			c.requests[id] = []request{{phone, draft.Text}}
+			for step := range 8 {
+				c.act(8*round+step, id)
 			}
 			c.settle()
 		}

@@ -19,3 +19,5 @@
 **Cost.** An edit to the present text takes a slot, can get a 429, and makes the post show as edited. A repeat after a lost reply is such an edit. The repeat of a pending edit changes its pending id.
 
 **Tests.** `TestAnEditToThePresentTextBeatsAnEarlierPendingOne` and `TestTheRepeatOfAPendingEditTakesItsPlaceAndIsLater`. `TestAnEditTakesASlotAndBadOnesChangeNothing` had demanded that such an edit is free.
+
+`TestTheLastWordOnAPostWinsAmongCancelsWrongClocksAndRestarts` mixes such edits with deletes, cancels, outages and wrong clocks. Its first form had rounds of 30 steps, and passed on the faulty release for 12 seeds of 12, since later edits covered every loss. With rounds of 8 it fails there for 3 seeds of 9, and passes for 120 with the fixes.
