@@ -31,10 +31,11 @@ Putting back is what we would build next. It would use the same scan of a store,
 - A purge seeks after its cutoff, and again until it finds nothing new. The second pass also catches a post that a hand-over moved past the first.
 - A delete or an edit first reads one word of the version that it knows. Any later version has left a trace there, so the ring is asked only for an unknown or outdated post. While the shard is only flagged, an outdated post's delete waits.
 - The loss may have taken an earlier purge, and with it the knowledge of its epoch. So the new epoch exceeds that of every listed post, and a stray's epoch does not spare it.
+- Any key in a lost range can set a gateway seeking, by deleting made-up ids. So a peer has 16 such rounds for all authors together, and they wait in the line for upload. At first they did not: at 256 kbit/s, 25 such deletes left 8 or 9 of another author's 10 posts pending.
 
 ## Cost
 
-A pass takes one round for each member, 16 at a time. Among 20 members that is under a second. At 400,000 it would be about 3 hours and 700 MB, and a restart begins it anew. A purge that finds strays makes two. Each stray's delete takes a slot of the rate.
+A pass takes one round for each member, 16 at a time. At 400,000 it would be about 3 hours and 700 MB, and a restart begins it anew. A purge that finds strays makes two. Each stray's delete takes a slot of the rate.
 That is dear for a phone. It falls on the few authors of a lost range, and on many after a mass loss.
 
 ## What is left

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/ring"
@@ -20,6 +21,9 @@ import (
 
 // arcsAtOnce is the number of arcs that are gone through side by side, and of such rounds that a peer has under way.
 const arcsAtOnce = 16
+
+// seekBytes is what a round takes of the upload.
+const seekBytes = lookupBytes + admitBytes
 
 // Strays returns an author's posts up to an ID that lie anywhere on the ring. It waits for every range, or ctx's end.
 func (p *Publisher) Strays(ctx context.Context, author posting.Key, upTo posting.ID) ([]*posting.Record, error) {
@@ -77,6 +81,9 @@ func (p *Publisher) seekInArc(ctx context.Context, seek wire.Seek, arc int, note
 
 // seekOnce returns the key up to which a quorum have shown all that they hold, or zero. A record proves itself.
 func (p *Publisher) seekOnce(ctx context.Context, seek wire.Seek, note func([]byte)) (through shard.Key) {
+	if !p.awaitTurn(ctx, time.Now(), seekBytes) {
+		return through
+	}
 	at, _ := shard.SplitKey(seek.From[:])
 	round := quorum.Begin(ctx, p.Client, at, unhurried, quorum.Call(p.Client, wire.SeekMethod, seek))
 	defer round.Close()

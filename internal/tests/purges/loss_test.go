@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
@@ -177,5 +178,26 @@ func TestKnownBugAnAppsPurgeMissesAPostOfALostEpoch(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+// Each made-up id has the peer ask the whole ring.
+func TestSeekingStraysStarvesNoOtherWriteOrSearch(t *testing.T) {
+	beforeALoss(t, App, func(t *testing.T, l *lostShard) {
+		key, old := posting.Signer{Secret: AppSecret}, time.Now().Add(-time.Hour)
+		gateway := l.AddWriter(256_000)
+		l.lose()
+		l.Save(gateway, api.Draft{Text: l.words[0]})
+		for i := range 25 {
+			go func() { _, _ = App(gateway).Delete(l.Ctx, Must(key.Post(old, MarksFor(i+1))).ID.String(), "") }()
+		}
+		for i := range 10 {
+			time.Sleep(2 * time.Second)
+			post := Must(gateway.Publish(l.Ctx, api.Draft{Text: l.words[0] + MarksFor(i)}))
+			answer := Must(gateway.Search(l.Ctx, api.Request{Query: l.words[0]}))
+			if post.State != api.Saved || answer.Partial {
+				t.Errorf("post %d is %s, and the search is partial: %t", i, post.State, answer.Partial)
+			}
+		}
 	})
 }
