@@ -82,6 +82,15 @@ func TestAnImportRestoresTheFollowsThatAPurgeTook(t *testing.T) {
 	})
 }
 
+func TestARestoreOfFollowsPassesAPurgeThatItsDeviceHasNotHeardOf(t *testing.T) {
+	world.InWorld(t, 6, 1000, func(t *testing.T, w *world.World) {
+		f := newFollower(t, w)
+		w.Purge(w.LaptopOf(f.peer), api.Purge{All: true})
+		time.Sleep(world.Due)
+		f.importing(importFlags{restore: true}, len(f.follows), f.follows)
+	})
+}
+
 func TestAnImportFillsAListOfFollowsNoFurtherThanItsBound(t *testing.T) {
 	world.InWorld(t, 6, 1000, func(t *testing.T, w *world.World) {
 		f := newFollower(t, w)

@@ -17,7 +17,8 @@ func (a *Account) publishDraft(ctx context.Context, draft api.Draft) (api.Receip
 	}
 	defer release()
 	receipt, err := a.publishAs(ctx, author, draft)
-	if errors.Is(err, publish.ErrPurged) { // the replicas have shown the last purge of its date
+	// The replicas have shown the last purge of its date.
+	if errors.Is(err, publish.ErrPurged) || errors.Is(err, publish.ErrSetPurged) {
 		return a.publishAs(ctx, author, draft)
 	}
 	return receipt, err

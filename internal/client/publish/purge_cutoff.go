@@ -129,7 +129,7 @@ func (j *job) meetCutoff(cutoff *posting.Record) {
 	// A cutoff that is there before the post's request has been answered comes before the post.
 	inRequest, purges := j.age() < patience, cutoff.ID.Covers(j.record.ID)
 	if purges && j.record.IsSetRecord() { // a purge withdraws the sets too
-		j.dropWithdrawn()
+		j.dropWithdrawn(ErrSetPurged)
 		return
 	}
 	if inRequest && purges && j.unlessDropped(j.endIfUntold) != nil {

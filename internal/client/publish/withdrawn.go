@@ -10,6 +10,9 @@ import (
 
 var errWithdrawn = api.Errorf(api.ErrConflict, "the list has been withdrawn since this write was made")
 
+// ErrSetPurged ends a set record that has met a purge of its date. The same draft then makes one that passes it.
+var ErrSetPurged = api.Errorf(api.ErrConflict, "the list has been withdrawn by a purge since this write was made")
+
 // maySend comes before each try at a shard. It drops a pending set record whose set has been withdrawn meanwhile, on
 // whichever device: readers would ignore the record, but anyone could read its keys. One whose request still waits is
 // left to its change, which reads the set again.
@@ -21,17 +24,17 @@ func (j *job) maySend(record *posting.Record) bool {
 	if err != nil || !withdrawn {
 		return err == nil
 	}
-	j.dropWithdrawn()
+	j.dropWithdrawn(errWithdrawn)
 	return false
 }
 
-func (j *job) dropWithdrawn() {
+func (j *job) dropWithdrawn(why error) {
 	_ = j.unlessDropped(func() error { // if the disk fails, the next try comes here again
 		err := j.Store.Update(func(w store.Writer) error {
 			return cmp.Or(w.Delete(store.Outbox, j.key), cancelledReceipt(j.record).put(w, j.record.ID))
 		})
 		if err == nil {
-			j.drop(errWithdrawn)
+			j.drop(why)
 		}
 		return err
 	})
