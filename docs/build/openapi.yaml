@@ -571,6 +571,8 @@ paths:
                 required: [keys]
                 properties:
                   keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+                  gap_until: {type: string, format: date-time, description: "The network may have lost follows or unfollows from before then."}
+                  gap: {type: string, enum: [lost, accepted], description: "Whether operators have accepted that."}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/follows/{key}:

@@ -227,6 +227,7 @@ type Request struct {
 	Language string
 	// Patient lets Completions wait for the network.
 	// It lets Search take over 2 s on a link that is too slow or thin for an answer by then.
+	// One for from:me also waits, for up to 10 s, until it is sure to have all that this peer has saved.
 	Patient bool
 	// Profiles is for Search alone. The answer then has the profiles of its authors.
 	Profiles bool

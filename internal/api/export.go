@@ -55,7 +55,7 @@ func EachExported(ctx context.Context, peer Peer, as string, each func(Post) err
 		return answer, err
 	}
 	for _, set := range []string{"", FollowsLabel} {
-		request := Request{Query: strings.TrimSpace("from:me " + set), Unmuted: true}
+		request := Request{Query: strings.TrimSpace("from:me " + set), Unmuted: true, Patient: true}
 		for page, err := range wholePages(ctx, search, request, exportPatience, errExportPartial) {
 			if err != nil {
 				return err

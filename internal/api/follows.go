@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/text"
@@ -28,6 +29,9 @@ type Following interface {
 // Follows are the keys that somebody follows, in order.
 type Follows struct {
 	Keys []string `json:"keys"`
+	// GapUntil and Gap are as in a ShardAnswer: the network may have lost follows or unfollows from before then.
+	GapUntil time.Time `json:"gap_until,omitzero"`
+	Gap      GapKind   `json:"gap,omitempty"`
 }
 
 // FollowReceipt is the outcome of following or unfollowing Key. It is Pending while any write of the list is.

@@ -14,6 +14,7 @@ import (
 
 // Search returns a page of the posts that match a query, newest first.
 func (n *Node) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
+	n.reader.AwaitWritten(ctx, request, n.me(request))
 	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Post], error) {
 		find := n.reader.Posts
 		if request.Suggest {

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -43,7 +44,9 @@ func (m muter) listFollows(ctx context.Context) error {
 		for _, key := range follows.Keys {
 			fmt.Fprintln(m.out, text.Printable(key))
 		}
-		if len(follows.Keys) == 0 {
+		if follows.Gap != "" {
+			fmt.Fprintf(m.notes, "Follows from before %s may have been lost.\n", follows.GapUntil.Local().Format(time.DateTime))
+		} else if len(follows.Keys) == 0 {
 			fmt.Fprintln(m.notes, "Nobody is followed.")
 		}
 	})

@@ -16,7 +16,8 @@ type followRequest struct {
 
 func (h *handler) follows(r *http.Request) (int, any, error) {
 	follows, err := h.Peer.Follows(r.Context(), asOf(r))
-	return http.StatusOK, api.Follows{Keys: orEmpty(follows.Keys)}, err
+	follows.Keys = orEmpty(follows.Keys)
+	return http.StatusOK, follows, err
 }
 
 func (h *handler) setFollowed(r *http.Request) (int, any, error) {

@@ -46,8 +46,9 @@ func (a *Account) renewList(publisher posting.Key) {
 }
 
 // enterList is part of a change of the book, so whichever change comes last has the newest copy.
+// What is left of a list after a loss replaces nothing, until that is accepted.
 func (a *Account) enterList(book *muteBook, publisher posting.Key) {
-	if newest := a.muteLists.Newest(publisher); !newest.AsOf.IsZero() {
+	if newest := a.muteLists.Newest(publisher); !newest.AsOf.IsZero() && !newest.IsLost() {
 		book.Lists[publisher] = newest.Keys
 	}
 }
@@ -60,7 +61,8 @@ func (a *Account) followMutes(ctx context.Context, as, hexKey string, follow boo
 	var keys keySet
 	a.muteLists.Forget(publisher) // its publisher may have just changed it on this peer
 	if follow {
-		if keys, err = a.muteLists.Get(ctx, publisher); err != nil {
+		read, err := a.muteLists.Get(ctx, publisher)
+		if keys = read.Keys; err != nil {
 			return list, err
 		} else if len(keys) == 0 {
 			a.renewList(publisher)

@@ -1,6 +1,7 @@
 package account
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/async"
-	"github.com/murmur-search/murmur/internal/client/follows"
 	"github.com/murmur-search/murmur/internal/client/publish"
 	"github.com/murmur-search/murmur/internal/data/keyset"
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -38,7 +38,7 @@ type listChange struct {
 	api.MuteListChange
 	*keyset.Change
 	ownSet
-	unmuted keySet
+	unmuted, unfollowed keySet
 	// checked says that the list's size has been found to be within bounds.
 	checked bool
 }
@@ -228,13 +228,13 @@ func (a *Account) plan(ctx context.Context, c *listChange) (api.MuteListReceipt,
 	}
 	set, pending, err := a.view(ctx, &c.ownSet)
 	if err == nil {
-		err = c.checkSize(set)
+		err = cmp.Or(c.checkLoss(set), c.checkSize(set))
 	}
 	if err != nil {
 		return api.MuteListReceipt{}, err
 	}
 	if c.label == api.FollowsLabel {
-		a.follows.Set(c.owner, follows.Copy{Keys: keysIn(set), AsOf: c.asOf})
+		a.follows.Set(c.owner, c.copyOf(set))
 	}
 	step, err := c.Next(set)
 	receipt.Listed, receipt.Writes = c.Size(set), c.writesOf(step)

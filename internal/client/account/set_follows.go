@@ -52,7 +52,7 @@ func (a *Account) BeginFollowChange(
 		if err != nil {
 			return nil, err
 		}
-		c := &listChange{Change: keyset.Update(api.FollowsLabel, add, remove)}
+		c := &listChange{Change: keyset.Update(api.FollowsLabel, add, remove), unfollowed: remove}
 		c.Public = true
 		return a.begin(ctx, c, setName{owner, api.FollowsLabel})
 	})
@@ -64,11 +64,23 @@ func (a *Account) Follows(ctx context.Context, as string) (api.Follows, error) {
 	if err != nil {
 		return api.Follows{}, err
 	}
-	keys, err := a.follows.Get(ctx, owner)
+	list, err := a.follows.Get(ctx, owner)
 	if err != nil {
 		return api.Follows{}, api.ErrSetUnread
 	}
-	return api.Follows{Keys: keySet(keys).inHex()}, nil
+	until, gap := list.Gap()
+	return api.Follows{Keys: keySet(list.Keys).inHex(), GapUntil: until, Gap: gap}, nil
+}
+
+var errFollowLost = api.Errorf(api.ErrUnavailable,
+	"that key is not followed now, but the network has lost records of the list, and a follow would return with them")
+
+// checkLoss refuses an unfollow that has no record to delete, while a lost one may come back.
+func (c *listChange) checkLoss(set keyset.Set) error {
+	if !c.checked && c.copied.IsLost() && len(c.unfollowed.without(keysIn(set))) > 0 {
+		return errFollowLost
+	}
+	return nil
 }
 
 func (a *Account) uploadBacklog() time.Duration {
@@ -91,7 +103,7 @@ func (a *Account) readFollows(ctx context.Context, owner posting.Key) (follows.C
 		own.written = last.written
 	}
 	set, _, err := a.view(ctx, &own)
-	return follows.Copy{Keys: keysIn(set), AsOf: own.asOf}, err
+	return own.copyOf(set), err
 }
 
 func keysIn(set keyset.Set) keySet { return slices.SortedFunc(maps.Keys(set.Keys()), compareKeys) }

@@ -34,8 +34,8 @@ type ownSet struct {
 	setName
 	// read has the network's records by ID, as of the current change's last read. It is nil before the first.
 	read map[string]keyset.Record
-	// asOf is the time up to which that read was complete.
-	asOf time.Time
+	// copied says how complete that read was.
+	copied follows.Copy
 	// written are this peer's writes that a read may still lack.
 	written map[posting.ID]*ownWrite
 }
@@ -54,24 +54,38 @@ func (a *Account) searchSet(ctx context.Context, request api.Request) (api.Answe
 	return a.reader.Posts(ctx, request, search.Me{Hides: a.Hides(request)})
 }
 
-// readSet also returns the time as of which all of its pages were complete.
-func (a *Account) readSet(ctx context.Context, name setName, enough int) (_ keyset.Set, asOf time.Time, _ error) {
-	asOf = time.Now()
+// readSet also returns a copy of its keys, which says how complete all of its pages were.
+func (a *Account) readSet(ctx context.Context, name setName, enough int) (keyset.Set, follows.Copy, error) {
+	c := follows.Copy{AsOf: time.Now()}
 	dating := func(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
 		page, err := a.reader.DatedPosts(ctx, request, search.Me{Hides: a.Hides(request)})
-		if !page.AsOf.IsZero() && page.AsOf.Before(asOf) {
-			asOf = page.AsOf
+		if page.AsOf.IsZero() { // it vouches for nothing, and is read again
+			return page.Answer, err
+		}
+		if page.AsOf.Before(c.AsOf) {
+			c.AsOf = page.AsOf
+		}
+		if i := slices.IndexFunc(page.Shards, func(s api.ShardAnswer) bool { return s.Gap != "" }); i >= 0 {
+			c.Losses = []api.ShardAnswer{page.Shards[i]}
 		}
 		return page.Answer, err
 	}
 	set, err := api.ReadSet(ctx, dating, name.owner.String(), name.label, enough)
-	return set, asOf, err
+	c.Keys = keysIn(set)
+	return set, c, err
 }
 
 // readList has room for a list whose keys are all in two records, as while it changes.
 func (a *Account) readList(ctx context.Context, name setName) (follows.Copy, error) {
-	set, asOf, err := a.readSet(ctx, name, 2*name.maxKeys()+1)
-	return follows.Copy{Keys: keysIn(set), AsOf: asOf}, err
+	_, c, err := a.readSet(ctx, name, 2*name.maxKeys()+1)
+	return c, err
+}
+
+// copyOf returns a view as a copy, which is as complete as the last read.
+func (s *ownSet) copyOf(view keyset.Set) follows.Copy {
+	c := s.copied
+	c.Keys = keysIn(view)
+	return c
 }
 
 // view returns the set with this peer's pending writes applied, and whether it has any. If the network is lost in the
@@ -114,11 +128,11 @@ func (a *Account) view(ctx context.Context, s *ownSet) (_ keyset.Set, pending bo
 // refresh reads the set, and forgets the writes that the read must reflect.
 func (a *Account) refresh(ctx context.Context, s *ownSet, outbox []api.PendingWrite) error {
 	began := time.Now()
-	set, asOf, err := a.readSet(ctx, s.setName, math.MaxInt)
+	set, copied, err := a.readSet(ctx, s.setName, math.MaxInt)
 	if err != nil {
 		return err
 	}
-	s.read, s.asOf = map[string]keyset.Record{}, asOf
+	s.read, s.copied = map[string]keyset.Record{}, copied
 	for _, r := range set {
 		if !a.isPurged(s.owner, r.ID) {
 			s.read[r.ID] = r

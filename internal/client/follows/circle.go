@@ -19,24 +19,31 @@ const (
 	circlePatience = 30 * time.Second
 )
 
-// Followers counts, for each of some keys, the members of a circle who follow it. It is not whole if ctx ends
-// before it has a recent copy of every list. The reads go on then, for the next call.
-func (l *Lists) Followers(ctx context.Context, circle, keys []posting.Key) (counts map[posting.Key]int, whole bool) {
+// Followers are the members of a circle who follow each of some keys.
+type Followers struct {
+	Counts map[posting.Key]int
+	// Whole says that there was a recent copy of every list, and Losses are those that any of them has.
+	Whole  bool
+	Losses []api.ShardAnswer
+}
+
+// Followers waits for a circle's lists until ctx ends. The reads go on then, for the next call.
+func (l *Lists) Followers(ctx context.Context, circle, keys []posting.Key) Followers {
 	l.RenewCircle(ctx, circle)
-	counts, whole = map[posting.Key]int{}, true
+	f := Followers{Counts: map[posting.Key]int{}, Whole: true}
 	for _, key := range keys {
-		counts[key] = 0
+		f.Counts[key] = 0
 	}
 	for _, member := range circle {
 		c, err := l.await(ctx, member, maxAgeIn(circle), l.readInTurn)
-		whole = whole && err == nil
+		f.Whole, f.Losses = f.Whole && err == nil, append(f.Losses, c.Losses...)
 		for _, key := range c.Keys {
-			if _, wanted := counts[key]; wanted {
-				counts[key]++
+			if _, wanted := f.Counts[key]; wanted {
+				f.Counts[key]++
 			}
 		}
 	}
-	return counts, whole
+	return f
 }
 
 // RenewCircle begins the reads that Followers needs, and meters them to ctx.

@@ -27,6 +27,19 @@ const (
 type Copy struct {
 	Keys []posting.Key
 	AsOf time.Time
+	// Losses has the account of its shard if that names a gap. Whatever rests on the list must name it too.
+	Losses []api.ShardAnswer
+}
+
+// Gap is that of an answer which rests on the copy.
+func (c Copy) Gap() (until time.Time, kind api.GapKind) {
+	return (&api.Answer[posting.Key]{Shards: c.Losses}).Gap()
+}
+
+// IsLost reports whether it may lack keys for a loss that nobody has accepted.
+func (c Copy) IsLost() bool {
+	_, kind := c.Gap()
+	return kind == api.GapLost
 }
 
 // Read returns a key's list.
@@ -75,12 +88,12 @@ func New(ctx context.Context, chores *async.Group, read Read, backlog func() tim
 }
 
 // Get returns a list that is as current as a search. It fails if that cannot be read before ctx ends.
-func (l *Lists) Get(ctx context.Context, owner posting.Key) ([]posting.Key, error) {
+func (l *Lists) Get(ctx context.Context, owner posting.Key) (Copy, error) {
 	c, err := l.await(ctx, owner, hot.MaxAge, l.read)
 	if err != nil {
-		return nil, err
+		return Copy{}, err
 	}
-	return c.Keys, nil
+	return c, nil
 }
 
 // Renew begins a read if the newest copy is older than maxAge, and returns that copy at once.

@@ -29,7 +29,7 @@ func inNetwork(t *testing.T, test func(*testing.T, *network)) {
 		n, chores := &network{takes: time.Second}, &async.Group{}
 		defer chores.Close()
 		n.Lists = New(t.Context(), chores, func(context.Context, posting.Key) (Copy, error) {
-			c, err := Copy{n.keys, time.Now()}, n.err
+			c, err := Copy{Keys: n.keys, AsOf: time.Now()}, n.err
 			time.Sleep(n.takes)
 			return c, err
 		}, func() time.Duration { return 0 })
@@ -49,8 +49,8 @@ func TestASlowReadIsNotTakenForTheListOfLater(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *network) {
 		n.beginSlowRead()
 		time.Sleep(time.Minute)
-		if keys, err := n.Get(t.Context(), ana); !slices.Equal(keys, n.keys) {
-			t.Errorf("it has %v: %v", keys, err)
+		if got, err := n.Get(t.Context(), ana); !slices.Equal(got.Keys, n.keys) {
+			t.Errorf("it has %v: %v", got, err)
 		}
 	})
 }
@@ -71,8 +71,8 @@ func TestOldCopiesOfACircleCountButAreNotWhole(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *network) {
 		n.keys = []posting.Key{bob}
 		for _, want := range []bool{true, false} {
-			if counts, whole := n.Followers(t.Context(), []posting.Key{ana}, n.keys); counts[bob] != 1 || whole != want {
-				t.Errorf("it counts %d, whole: %t", counts[bob], whole)
+			if got := n.Followers(t.Context(), []posting.Key{ana}, n.keys); got.Counts[bob] != 1 || got.Whole != want {
+				t.Errorf("it counts %d, whole: %t", got.Counts[bob], got.Whole)
 			}
 			time.Sleep(hot.MaxAge)
 			n.err = errors.New("no quorum")

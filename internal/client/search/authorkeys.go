@@ -109,7 +109,7 @@ func (r *Reader) bearersOf(ctx context.Context, search text.Search, me Me, p *pl
 				api.MaxLimit, name)
 		case !f.whole():
 			delete(bearers, name)
-		case len(f.results) == 0:
+		case len(f.results) == 0 && f.shards[0].Gap == "":
 			p.unborne = append(p.unborne, name)
 		}
 	}

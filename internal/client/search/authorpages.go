@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/text"
 	"github.com/murmur-search/murmur/internal/hot"
 )
 
@@ -32,6 +34,26 @@ func paging(ctx context.Context, isLater bool) context.Context {
 
 // NoteWritten outdates an author's kept pages, so that a member's own delete or edit shows on the next page.
 func (r *Reader) NoteWritten(author posting.Key) { r.written.Add(author, time.Now()) }
+
+// AwaitWritten waits, before the first page of a patient search for from:me, until all that this peer has written for
+// that author is due. An export must not lack a post that was called saved a moment ago.
+func (r *Reader) AwaitWritten(ctx context.Context, request api.Request, me Me) {
+	if !request.Patient || request.Cursor != "" {
+		return
+	}
+	search, _ := text.ParseSearch(request.Query) // the search will report that
+	if written, ok := r.written.Peek(me.keyIfAny()); ok && slices.ContainsFunc(search, isByMe) {
+		select {
+		case <-time.After(hot.MaxAge - hot.Age(written)):
+		case <-ctx.Done():
+		case <-r.ctx.Done():
+		}
+	}
+}
+
+func isByMe(a text.Alternative) bool {
+	return slices.ContainsFunc(a.Authors, func(list text.Authors) bool { return list.Me })
+}
 
 // keepingPages keeps what find reads for a page, under its author and query, and gives it to later pages.
 // isFeed says that the query matches all of an author's posts.

@@ -48,8 +48,8 @@ func addFollowing(ctx context.Context, bearers map[string][]posting.Key, me Me, 
 	if err != nil {
 		return err
 	}
-	if keys, err := me.Lists.Get(ctx, viewer); err == nil {
-		bearers[following] = keys
+	if list, err := me.Lists.Get(ctx, viewer); err == nil {
+		bearers[following], p.names = list.Keys, append(p.names, list.Losses...)
 	} else {
 		p.names, p.sure = append(p.names, unreadFollows(viewer)), false
 	}

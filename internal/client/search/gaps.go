@@ -104,13 +104,17 @@ func nameGap(account *api.ShardAnswer, gap wire.Gap) {
 	}
 }
 
+// aboveLoss returns the first ID that is newer than the loss which an account names, if it names one.
+func aboveLoss(s api.ShardAnswer) (_ posting.ID, isLoss bool) {
+	return above(wire.Gap{Until: s.GapUntil.Unix()}), s.Gap == api.GapLost || s.Gap == api.GapAccepted
+}
+
 // passLosses takes the losses off the accounts of a finding whose page is full above them. It then ends there.
 // A part of a search may be short, and so reach into a loss, though the other parts fill the page.
 func (f *finding) passLosses(want int) {
 	for i := range f.shards {
 		s := &f.shards[i]
-		isLoss := s.Gap == api.GapLost || s.Gap == api.GapAccepted
-		start := above(wire.Gap{Until: s.GapUntil.Unix()})
+		start, isLoss := aboveLoss(*s)
 		if newer := from(f.results, start); isLoss && f.sure() && len(newer) >= max(want, 1) {
 			f.results, f.floor = newer, higher(f.floor, start)
 			nameGap(s, wire.Gap{})

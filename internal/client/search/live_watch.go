@@ -374,7 +374,7 @@ func (w *watch) read(q quest) finding {
 // shown returns the newest of the posts that have been given and not taken back.
 func (w *watch) shown() []*posting.Record { return slices.Collect(maps.Values(w.held)) }
 
-// take notes a finding's posts and deletes.
+// take notes a finding's posts and deletes, and owns up to the dates that its shards have lost.
 func (w *watch) take(f finding, hinted ...posting.ID) {
 	for _, record := range f.results {
 		_, isBuried := w.buried[record.ID]
@@ -391,6 +391,11 @@ func (w *watch) take(f finding, hinted ...posting.ID) {
 	}
 	for _, id := range f.deleted {
 		w.bury(id)
+	}
+	for _, account := range f.shards {
+		if start, isLoss := aboveLoss(account); isLoss && f.sure() {
+			w.letGo(start, false)
+		}
 	}
 }
 

@@ -62,10 +62,10 @@ func (s *peopleSearch) weighNamesakes(
 	for _, p := range all {
 		keys = append(keys, p.Author)
 	}
-	counts, whole := s.me.Lists.Followers(ctx, circle, keys)
-	s.partial = s.partial || !whole
+	followers := s.me.Lists.Followers(ctx, circle, keys)
+	s.partial, s.accounts = s.partial || !followers.Whole, append(s.accounts, followers.Losses...)
 	for id, p := range all {
-		if place := (closeness{s.closeness[p.Author].followed, counts[p.Author]}); place != (closeness{}) {
+		if place := (closeness{s.closeness[p.Author].followed, followers.Counts[p.Author]}); place != (closeness{}) {
 			s.closeness[p.Author], listed[id] = place, p
 		}
 	}
@@ -76,11 +76,11 @@ func (s *peopleSearch) beginCircle(ctx context.Context) {
 	viewer := s.me.keyIfAny()
 	s.me.Lists.Renew(viewer, hot.MaxAge)
 	s.circle = sync.OnceValue(func() []posting.Key {
-		keys, err := s.me.Lists.Get(ctx, viewer)
-		if err != nil {
+		list, err := s.me.Lists.Get(ctx, viewer)
+		if s.accounts = append(s.accounts, list.Losses...); err != nil {
 			s.accounts, s.partial = append(s.accounts, unreadFollows(viewer)), true
 		}
-		return keys
+		return list.Keys
 	})
 }
 

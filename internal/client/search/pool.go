@@ -141,6 +141,8 @@ type reach struct {
 	floor posting.ID
 	// excused is the lowest order among those, or 0.
 	excused uint64
+	// unsent is what floor would be if none were.
+	unsent posting.ID
 	// resolved says that the pool has every record.
 	resolved bool
 }
@@ -171,10 +173,14 @@ func (p *pool) reachOf(page *wire.Page, dueUpTo uint64) reach {
 		if p.strays[ref] {
 			continue
 		}
+		// A reference gives only a time. Among its ties, it lies below all that the page has listed before it.
+		end := func() posting.ID { return lower(posting.FirstAt(ref.Order()+1), lower(above, lastPostOf(page))) }
 		if r.resolved = false; ref.Order() <= dueUpTo || ref.Order() > latest {
-			// A reference gives only a time. Among its ties, it lies below all that the page has listed before it.
-			r.floor = higher(r.floor, lower(posting.FirstAt(ref.Order()+1), lower(above, lastPostOf(page))))
+			r.floor = higher(r.floor, end())
 			break
+		}
+		if r.excused == 0 {
+			r.unsent = end()
 		}
 		if r.excused == 0 || ref.Order() < r.excused {
 			r.excused = ref.Order()

@@ -10,4 +10,13 @@
 
 **Cost.** A search for people by an identity reads its own shard too, once in 5 to 9.5 s, and waits for the slower of the two. It is flagged while that shard is missing. Answers with namesakes are flagged while a large circle's lists are being renewed, as they were while those were first read.
 
+Most identities follow nobody, and pay for an empty list. For a client of that kind among nine processes on loopback, a search for `ann` with ten results took, in one run each:
+
+| | Sent, before and after | Received | Median | Flagged |
+|---|--:|--:|--:|--:|
+| Every 11 s, 8 times | 4.3 and 6.9 kB | 9.2 and 11.1 kB | 5.9 and 8.7 ms | none |
+| Twice a second, 60 times | 4.2 and 4.4 kB | 9.0 and 9.4 kB | 5.1 and 5.3 ms | none |
+
+Flags among naps and stalls were not measured. The search now rests on one more shard. A viewer with no identity reads nothing.
+
 **Tests.** `TestASearchForPeopleGoesByCurrentFollows`, `TestOldCopiesOfACircleCountButAreNotWhole` and `TestASlowReadIsNotTakenForTheListOfLater`.

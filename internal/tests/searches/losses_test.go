@@ -1,0 +1,110 @@
+package searches_test
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// losing returns a function after which all holders of one shard say that it may have lost what is older.
+func losing(w *World) (lose func(shard.Shard)) {
+	type loss struct {
+		shard shard.Shard
+		gap   wire.Gap
+	}
+	var lost atomic.Pointer[loss]
+	w.InterceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
+		reply, err := next()
+		read, _ := request.(wire.Request[wire.Read])
+		if page, ok := reply.(wire.Reply[wire.Page]); ok && lost.Load() != nil && lost.Load().shard == read.Body.Shard {
+			page.Body.Gap = lost.Load().gap
+			return page, err
+		}
+		return reply, err
+	})
+	return func(s shard.Shard) {
+		lost.Store(&loss{s, wire.Gap{Until: time.Now().Unix(), Kind: wire.GapLost}})
+		time.Sleep(Due)
+	}
+}
+
+func shardOf(key string) shard.Shard { return shard.Author(Must(posting.ParseKey(key)), shard.Posts) }
+
+func expectLost[T any](t *testing.T, what string, answer api.Answer[T], results int) {
+	t.Helper()
+	if _, gap := answer.Gap(); !answer.Lost || gap != api.GapLost || len(answer.Results) != results {
+		t.Errorf("%s has %d results and the gap %q; lost: %t", what, len(answer.Results), gap, answer.Lost)
+	}
+}
+
+func TestWhatRestsOnAListOfFollowsNamesItsLoss(t *testing.T) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		lose, phone := losing(w), w.Phone()
+		me, ana, bob := speak(w, phone), speak(w, w.Peers[0]), speak(w, w.Peers[1])
+		for _, p := range w.Peers[:2] {
+			Must(p.SetProfile(w.Ctx, api.ProfileDraft{Username: "ana"}))
+		}
+		Must(phone.SetFollowed(w.Ctx, "", ana, true))
+		lose(shardOf(me))
+		expectLost(t, "a timeline", Must(phone.Search(w.Ctx, api.Request{Query: "from:following", Limit: 1})), 1)
+		expectLost(t, "a search for people", Must(phone.People(w.Ctx, api.Request{Query: "ana"})), 2)
+		if got := Must(phone.Follows(w.Ctx, "")); got.Gap != api.GapLost || got.GapUntil.IsZero() {
+			t.Errorf("the follows are %+v", got)
+		}
+		if got, err := phone.SetFollowed(w.Ctx, "", bob, false); !errors.Is(err, api.ErrUnavailable) {
+			t.Errorf("the unfollow of a key that may have been lost is %q: %v", got.State, err)
+		}
+		lose(shardOf(ana))
+		expectLost(t, "a count of followers", Must(phone.People(w.Ctx, api.Request{Query: "ana"})), 2)
+	})
+}
+
+func TestAFollowedListOfMutesStaysAsItWasUnderALoss(t *testing.T) {
+	InWorld(t, 6, 10000, func(_ *testing.T, w *World) {
+		lose, phone := losing(w), w.Phone()
+		publisher, ana := w.Peers[0], speak(w, w.Peers[1])
+		Must(0, publisher.SetMuted(w.Ctx, ana, true))
+		list := Must(publisher.PublishMutes(w.Ctx, "", true)).Key
+		Must(phone.FollowMutes(w.Ctx, "", list, true))
+		lose(shardOf(list))
+		Must(publisher.PublishMutes(w.Ctx, "", false)) // to a reader, that is as if its records were lost
+		for range 3 {
+			time.Sleep(time.Minute)
+			expectHeard(w, phone, api.Request{})
+		}
+	})
+}
+
+func TestANameWhoseShardHasALossIsNotCalledNobodys(t *testing.T) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		losing(w)(shard.Username("ana").Shard)
+		expectLost(t, "a search by name", Must(w.Peers[0].Search(w.Ctx, api.Request{Query: "from:@ana"})), 0)
+	})
+}
+
+func TestAStreamSkipsTheDatesOfALoss(t *testing.T) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		lose, phone := losing(w), w.Phone()
+		posts := []api.Receipt{w.Save(w.Peers[0], api.Draft{Text: "storm"})}
+		before := w.Watch(phone, "storm")
+		time.Sleep(Due)
+		lostAt := time.Now().Truncate(time.Second)
+		lose(shard.Word("storm").Shard)
+		after := w.Watch(phone, "storm")
+		time.Sleep(6 * time.Minute)
+		posts = append(posts, w.Save(w.Peers[0], api.Draft{Text: "storm"}))
+		before.Expect(t, "current skipped current", posts)
+		after.Expect(t, "skipped current", posts)
+		if skip := after.Skips[0]; skip.Until.Before(lostAt) || skip.OnlyLate {
+			t.Errorf("it says %+v", skip)
+		}
+	})
+}
