@@ -86,7 +86,9 @@ func afterALongPage(
 		var others sync.WaitGroup
 		others.Go(func() { throng(crowd, lasts, func(by *device) { w.pages(by, word, 1) }) })
 		time.Sleep(filling)
-		answer = must(w.reader.Search(w.ctx, api.Request{Query: word, Limit: api.MaxLimit}))
+		for tries := 0; tries < 3 && long.request.Load() == nil; tries++ { // now and then the holders answer first
+			answer = must(w.reader.Search(w.ctx, api.Request{Query: word, Limit: api.MaxLimit}))
+		}
 		then(w, long)
 		others.Wait()
 	})
