@@ -64,17 +64,20 @@ func keysOf(list text.Authors, bearers map[string][]posting.Key, me Me, wanted b
 	return append(keys, key), err
 }
 
-// bearersOf returns the keys that have each of a search's usernames, which are not unique. A name whose shard is
-// missing has no entry, since its list may lack a bearer or have a former one.
-func (r *Reader) bearersOf(ctx context.Context, search text.Search, me Me, p *plan) (map[string][]posting.Key, error) {
-	var names []string
+func usernamesIn(search text.Search) (names []string) {
 	for _, a := range search {
 		for _, authors := range a.Lists() {
 			names = append(names, authors.Names...)
 		}
 	}
 	slices.Sort(names)
-	names = slices.Compact(names)
+	return slices.Compact(names)
+}
+
+// bearersOf returns the keys that have each of a search's usernames, which are not unique. A name whose shard is
+// missing has no entry, since its list may lack a bearer or have a former one.
+func (r *Reader) bearersOf(ctx context.Context, search text.Search, me Me, p *plan) (map[string][]posting.Key, error) {
+	names := usernamesIn(search)
 	found := make([]finding, len(names))
 	var work sync.WaitGroup
 	for i, name := range names {
