@@ -1,12 +1,14 @@
 package load_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/node"
@@ -15,7 +17,8 @@ import (
 // Its home takes 20 s to find it hot, and then drains all of those posts into the lane within a few.
 func TestATagThatIsJustTooBusyForItsHomeGetsOneLane(t *testing.T) {
 	Long(t)
-	InEmptyWorld(t, func(cfg *node.Config) { cfg.SmallShards, cfg.Rate = false, 10000 }, func(t *testing.T, w *World) {
+	InEmptyWorld(t, func(cfg *node.Config) { cfg.SmallShards = false }, func(t *testing.T, w *World) {
+		w.Rate = 10000
 		w.Grow(8)
 		w.PublishAround(nil, 1000, time.Second/30, func(int) api.Draft { return api.Draft{Text: "#tide"} })
 		now := posting.OrderAt(time.Now())
@@ -23,5 +26,25 @@ func TestATagThatIsJustTooBusyForItsHomeGetsOneLane(t *testing.T) {
 		if width := shard.WidthAt(pages[0].Handovers, now); width != 1 {
 			t.Errorf("it has %d lanes", width)
 		}
+	})
+}
+
+// The drain and the new posts are more than one list of changes holds.
+func TestKnownBugAStreamSkipsItsOlderDatesWhenItsTagGetsALane(t *testing.T) {
+	Long(t)
+	InEmptyWorld(t, func(cfg *node.Config) { cfg.SmallShards = false }, func(t *testing.T, w *World) {
+		w.Rate = 10000
+		w.Grow(8)
+		phone := w.Phone()
+		s := w.Watch(phone, "#tide")
+		w.PublishAround([]*Peer{phone}, 1400, time.Second/28, func(int) api.Draft { return api.Draft{Text: "#tide"} })
+		knownbug.Always(t, func() error {
+			s.Mu.Lock()
+			defer s.Mu.Unlock()
+			if len(s.Skips) > 0 {
+				return fmt.Errorf("it says %v", s.Said)
+			}
+			return nil
+		})
 	})
 }
