@@ -34,8 +34,8 @@ func TestAFrozenDiskIsNamedAndRefusesNewPosts(t *testing.T) {
 		}
 
 		publishing.Wait()
-		w.Drain(writer)
 		w.Settle()
+		w.Drain(writer)
 		first := Must(writer.Publish(w.Ctx, draft))
 		if first.State != api.Saved || first.Time.After(began) {
 			t.Errorf("a repeat of the first request gets %+v", first)
