@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
@@ -31,6 +32,27 @@ func (l *leasing) resignIfUnfit() bool {
 	}
 	l.Overlay.Resign()
 	return true
+}
+
+// resignIfBehind gives up the place of a peer whose disk keeps it from serving, if another can take
+// it. The peer goes on trying to copy its window, and joins again once that works.
+func (r *Replica) resignIfBehind() {
+	replaceable := len(r.Overlay.View().Members) > ring.Replicas
+	if replaceable && r.table.Load().behind(r.Clock.Elapsed()) && r.Overlay.IsMember() {
+		r.Log.Warn("the disk takes no more writes, so this peer stops storing until it does")
+		r.Overlay.Resign()
+	}
+}
+
+// watchDisk resigns for a stalled disk. Leasing cannot, since it waits for that disk.
+func (r *Replica) watchDisk() {
+	for wasStalled := false; async.Sleep(r.ctx, beat); { // it takes a second look to tell a stall from a pause
+		stalled := r.Store.Stalled()
+		if stalled && wasStalled {
+			r.resignIfBehind()
+		}
+		wasStalled = stalled
+	}
 }
 
 // lacksRoom reports whether the last entries did not fit, and still would not. A quiet range may get no more for hours.

@@ -30,7 +30,7 @@ func (l *leasing) join(t *table, self ring.Position, level standing.Level, now t
 	stuck := slices.ContainsFunc(t.stretches, func(s stretch) bool { return s.rank < ring.Replicas && s.longStuck() })
 	// A newcomer that joined with part of its window would stop the writes to the rest until it had copied that.
 	copied := !slices.ContainsFunc(t.stretches, func(s stretch) bool { return s.rank < ring.Replicas && !s.Rooted })
-	returning := (copied || l.veteran.Load() && t.stretches[own].Rooted) && !l.lacksRoom()
+	returning := (copied || l.veteran.Load() && t.stretches[own].Rooted) && !l.lacksRoom() && !l.Store.Stalled()
 	missed := l.isMissed(t, now)
 	ready := !t.behind(now) || returning && missed
 	if !l.veteran.Load() && !l.announced {
@@ -80,15 +80,6 @@ func (l *leasing) goesOnWithoutUs(s *stretch, now time.Duration) bool {
 func (l *leasing) awaitsCalm(s stretch) bool {
 	proposes := func(p *partner) bool { return p.member && p.proposes(s.span) }
 	return quorum.Count(slices.Collect(maps.Values(l.partners)), proposes) >= ring.Quorum
-}
-
-// resignIfBehind gives up the place of a peer whose disk keeps it from serving, if another can take
-// it. The peer goes on trying to copy its window, and joins again once that works.
-func (l *leasing) resignIfBehind(t *table, now time.Duration) {
-	if !l.resignIfUnfit() && t.behind(now) && len(l.view.Members) > ring.Replicas && l.Overlay.IsMember() {
-		l.Log.Warn("the disk takes no more writes, so this peer stops storing until it does")
-		l.Overlay.Resign()
-	}
 }
 
 // behind reports whether the peer lacks a lease somewhere that it is, or would be, a replica.
