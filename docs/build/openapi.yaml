@@ -831,9 +831,10 @@ components:
         request_id: {type: string, maxLength: 128, description: At most 128 bytes of UTF-8. A repeat with the same one makes no second post.}
         import: {type: string, maxLength: 128, description: At most 128 bytes of UTF-8. Names a batch that can be deleted as one. Only this peer knows it.}
         replaces: {type: array, items: {type: string}, description: "The ids of older versions, whose imports this post of an import joins."}
+        again: {type: string, description: "The id of a local identity's post, which is sent to its words again as the network has it. Takes no other field but as."}
         edit_of:
           type: object
-          description: Makes this an exported edit, which so keeps its post's id. Counts only for a local identity's own id of this time.
+          description: Makes this an exported edit, which so keeps its post's id. Counts only for a local identity. Under another key or time, the id follows from that one.
           required: [id, time]
           properties:
             id: {$ref: "#/components/schemas/PostID"}

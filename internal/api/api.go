@@ -123,9 +123,12 @@ type Draft struct {
 	DespiteDeletesOf []OtherPost `json:"despite_deletes_of,omitempty"`
 	// Payload is up to 512 bytes of the app's own, which are signed with the post and not searched.
 	Payload []byte `json:"payload,omitempty"`
-	// EditOf makes this an exported edit, which so keeps its post's id. It counts only for a local identity's own id of
-	// the draft's Time.
+	// EditOf makes this an exported edit, which so keeps its post's id. It counts only for a local identity. Under
+	// another key or Time the post gets an id that follows from that one.
 	EditOf *Edited `json:"edit_of,omitempty"`
+	// Again is the id of a local identity's post, which is sent to its words again, as the network has it. That puts it
+	// back under any that has lost it. Such a draft has no other field than As.
+	Again string `json:"again,omitempty"`
 	// RequestID makes a retry safe: on this peer, drafts with the same one and the same identity make one post.
 	RequestID string `json:"request_id,omitempty"`
 }

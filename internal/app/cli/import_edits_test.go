@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,9 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -30,6 +34,13 @@ func asMover(t *testing.T, test func(mover)) {
 
 func (m mover) as(name string) mover {
 	m.key = world.Must(m.peer.CreateIdentity(m.w.Ctx, name, "")).Key
+	return m
+}
+
+func (m mover) onAnotherDevice() mover {
+	secret := world.Must(m.peer.Secret(m.w.Ctx, m.key))
+	m.peer = m.w.Phone()
+	world.Must(m.peer.CreateIdentity(m.w.Ctx, "first", secret))
 	return m
 }
 
@@ -144,6 +155,42 @@ func TestACorrectedPostIsKnownByItsMarkAmongThoseOfItsSecond(t *testing.T) {
 	})
 }
 
+func TestARowWithTheIDOfACorrectedPostBringsNoWordBack(t *testing.T) {
+	asMover(t, func(m mover) {
+		m.post("canoe 555", someDay)
+		for i, file := range []string{m.export(), m.table(",canoe 555,1999-03-01,\n")} {
+			m := m.as(fmt.Sprint("key", i))
+			m.importing(importFlags{}, file)
+			id := m.has("canoe 555")[0]
+			m.edit(id, "sold")
+			m.onAnotherDevice().importing(importFlags{}, file)
+			if m.has("sold"); slices.Contains(m.w.FindAll(m.peer, "canoe", 10), id) {
+				t.Errorf("case %d: the first text is found", i)
+			}
+		}
+	})
+}
+
+func TestKnownBugAnImportDeletesACorrectionThatIsPendingElsewhere(t *testing.T) {
+	asMover(t, func(m mover) {
+		laptop := m.onAnotherDevice()
+		laptop.importing(importFlags{}, m.table(firstRow))
+		id := m.has("canoe 555")[0]
+		world.Offline(laptop.peer, true)
+		laptop.edit(id, "sold")
+		m.importing(importFlags{}, m.table(editedRow))
+		world.Offline(laptop.peer, false)
+		m.w.Drain(laptop.peer)
+		time.Sleep(world.Due)
+		knownbug.Always(t, func() error {
+			if len(m.w.FindAll(m.peer, "sold", 10)) == 0 {
+				return errors.New("the correction is lost")
+			}
+			return nil
+		})
+	})
+}
+
 // interrupted acts while an import offers a post.
 type interrupted struct {
 	*world.Peer
@@ -247,6 +294,51 @@ func TestARestoreKeepsEqualPostsApart(t *testing.T) {
 			m.importing(importFlags{restore: true}, file)
 		}
 		m.has(all...)
+	})
+}
+
+// loseUnder takes posts from a word on every member's disk.
+func (m mover) loseUnder(word string, members []*world.Peer, ids []string) {
+	m.w.Tune = nil // or they would come back as phones
+	for _, p := range members {
+		m.w.Kill(p)
+	}
+	for _, p := range members {
+		st := p.Disk.Open()
+		for _, id := range ids {
+			key := shard.KeyAt(shard.Word(word).Shard.Home, idOf(id))
+			world.Must(0, st.Update(func(w store.Writer) error { return w.Delete(store.Postings, key[:]) }))
+		}
+		world.Must(0, st.Close())
+		m.w.Start(p)
+	}
+	time.Sleep(time.Minute)
+	m.w.Expect(word)
+}
+
+func TestAnExportPutsPostsBackUnderAWordThatHasLostThem(t *testing.T) {
+	asMover(t, func(m mover) {
+		m.post("tram one", someDay)
+		edited := m.post("tram two", someDay)
+		file := m.export()
+		m.edit(edited, "tram three")
+		members := slices.DeleteFunc(slices.Clone(m.w.Peers), func(p *world.Peer) bool { return p == m.peer })
+		laptop := m.onAnotherDevice().peer
+		ids, before := m.has("tram one", "tram three"), world.Must(os.ReadFile(m.export()))
+		m.w.Kill(m.peer)
+		m.peer = laptop
+		m.loseUnder("tram", members, ids)
+
+		state := m.importing(importFlags{}, file)
+		if found := m.w.FindAll(laptop, "tram", 10); len(found) != len(ids) || len(state.leftOut) != len(ids) {
+			t.Errorf("the word has %q after %+v", found, state)
+		}
+		if after := world.Must(os.ReadFile(m.export())); !bytes.Equal(after, before) {
+			t.Errorf("the posts have become %s", after)
+		}
+		if imports := world.Must(laptop.Imports(m.w.Ctx)); len(imports) > 0 {
+			t.Errorf("taking it back would delete the originals: %v", imports)
+		}
 	})
 }
 

@@ -49,9 +49,9 @@ func (rows *exportedRows) accountFor(post api.Post) bool {
 func (s *survey) planNative(row archive.Record, there []api.Post) plan {
 	switch other, found := s.versionAmong(there, row); {
 	case found && other.Text == row.Text:
-		return plan{leftOut: alreadyThere, rival: other.ID}
+		return yieldTo(other, alreadyThere)
 	case found:
-		return plan{leftOut: otherVersion, rival: other.ID}
+		return yieldTo(other, otherVersion)
 	}
 	return plan{draft: api.Draft{
 		Text: row.Text, Time: row.Time, Labels: row.Native.Labels, Payload: row.Native.Payload,

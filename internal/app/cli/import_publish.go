@@ -156,11 +156,11 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 			p, err = im.planFor(ctx, found, post)
 			planned = err == nil
 		}
-		if planned && !p.draft.Time.IsZero() {
+		if planned && p.offers() {
 			receipt, err = im.offer(ctx, turns, p, receipt.State == api.Pending || receipt.State == api.Saved)
 		}
 		if id, isCorrected := errors.AsType[correctedError](err); isCorrected {
-			p.leftOut, p.rival, err = otherVersion, string(id), nil
+			p, receipt, err = plan{leftOut: otherVersion, rival: string(id)}, api.Receipt{}, nil
 		}
 		pause, reason := importRetry, "waiting for replicas"
 		switch limited, _ := errors.AsType[*api.RateLimitError](err); {
@@ -172,7 +172,7 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 			reason = "waiting for the network; see 'murmur status'"
 		case err != nil:
 			return fmt.Errorf("%s: %w", post.Place(), err)
-		case p.leftOut != "":
+		case p.leftOut != "" && receipt.State != api.Pending:
 			im.update(func(s *importState) { s.leftOut = append(s.leftOut, leftOutPost{p.leftOut, post.Place(), p.rival}) })
 			return nil
 		case receipt.Held != "":

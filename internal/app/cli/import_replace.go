@@ -37,7 +37,9 @@ func (im *importer) planFor(ctx context.Context, found *survey, post archive.Rec
 		}
 	}
 	p := found.plan(post, there)
-	p.draft.As, p.draft.Import = im.key, im.name
+	if p.draft.As = im.key; p.draft.Again == "" {
+		p.draft.Import = im.name
+	}
 	if found.restores {
 		p.draft.UnlessDeleted, p.draft.UnlessDeletedAs = false, nil
 	}

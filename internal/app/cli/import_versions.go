@@ -35,6 +35,8 @@ type plan struct {
 	edited time.Time
 }
 
+func (p plan) offers() bool { return !p.draft.Time.IsZero() || p.draft.Again != "" }
+
 // isTimed reports whether a post's time sets it apart. A date alone is shared by posts that have nothing to do with each other.
 // It decides the post's mark and so its id, on which the other rows must have no bearing.
 func isTimed(post archive.Record) bool { return post.Dating == archive.Timed }
@@ -94,12 +96,12 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	ofItsSecond := slices.IndexFunc(unknown, func(other api.Post) bool { return other.Time.Unix() == post.Time.Unix() })
 	switch {
 	case len(same) > 0 && !mayBeImported(same[0], post):
-		return plan{leftOut: otherVersion, rival: same[0].ID}
+		return yieldTo(same[0], otherVersion)
 	case len(same) > 0:
 		p.draft = offerOf(same[0])
 	case len(older) > 0:
 	case len(corrected) > 0:
-		return plan{leftOut: otherVersion, rival: corrected[0].ID}
+		return yieldTo(corrected[0], otherVersion)
 	case edited && isTimed(post) && s.isNewest && len(unknown) == 1 && ofItsSecond == 0:
 		older = unknown
 	case len(unknown) > 0 && (edited || marked && s.hasSeconds):
@@ -195,6 +197,15 @@ func markOf(post archive.Record) (mark source.Mark, marked bool) {
 
 // sourceOf returns what a post's mark names, or "" if it gets none.
 func sourceOf(post archive.Record) string { return cmp.Or(post.SourceID, post.Service) }
+
+// yieldTo leaves a row out. It offers the post again, for any word that has lost it, but not as a part of the import.
+func yieldTo(post api.Post, why archive.Reason) plan {
+	p := plan{leftOut: why, rival: post.ID}
+	if isPending := post.Signed == nil; !isPending {
+		p.draft.Again = post.ID
+	}
+	return p
+}
 
 // offerOf is a draft that publishes nothing, and makes a post a part of this import.
 func offerOf(post api.Post) api.Draft {

@@ -95,7 +95,7 @@ func (a *Account) compose(ctx context.Context, author posting.Signer, write api.
 		return nil, errTimeUnheard
 	case write.Purge != nil:
 		return a.composeCutoff(ctx, author, *write.Purge)
-	case post && (write.Post.Import != "" || len(write.Post.Replaces) > 0 || heedsDeletes(*write.Post)):
+	case post && (write.Post.Import+write.Post.Again != "" || len(write.Post.Replaces) > 0 || heedsDeletes(*write.Post)):
 		return nil, api.Errorf(api.ErrInvalid, "only the posts of a local identity can belong to an import")
 	case post && !remove && !profile && unnamed(write.Post.As):
 		return a.composeAppsPost(ctx, author, *write.Post)

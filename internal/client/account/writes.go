@@ -3,6 +3,7 @@ package account
 import (
 	"context"
 	"errors"
+	"reflect"
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -16,6 +17,9 @@ func (a *Account) publishDraft(ctx context.Context, draft api.Draft) (api.Receip
 		return api.Receipt{}, err
 	}
 	defer release()
+	if draft.Again != "" {
+		return a.publishAgain(ctx, author.Key(), draft)
+	}
 	receipt, err := a.publishAs(ctx, author, draft)
 	// The replicas have shown the last purge of its date.
 	if errors.Is(err, publish.ErrPurged) || errors.Is(err, publish.ErrSetPurged) {
@@ -45,6 +49,29 @@ func (a *Account) publishAs(ctx context.Context, author posting.Signer, draft ap
 		return bareReceipt(post.ID, api.Deleted), nil
 	}
 	return receipt, err
+}
+
+// publishAgain takes a post from its author's shard to its words. Signed anew, it might get another id or revision.
+func (a *Account) publishAgain(ctx context.Context, author posting.Key, draft api.Draft) (api.Receipt, error) {
+	id, err := parseID(draft.Again)
+	switch {
+	case err != nil:
+		return api.Receipt{}, err
+	case !reflect.DeepEqual(draft, api.Draft{As: draft.As, Again: draft.Again}):
+		return api.Receipt{}, api.Errorf(api.ErrInvalid, "again takes no other field than as")
+	case !id.By(author):
+		return api.Receipt{}, api.Errorf(api.ErrForbidden, "the post is another identity's")
+	}
+	switch found, sure := a.findPost(ctx, author, id); {
+	case found == nil && sure:
+		return api.Receipt{}, api.Errorf(api.ErrNotFound, "the network has no such post")
+	case found == nil:
+		return api.Receipt{}, api.Errorf(api.ErrUnavailable, "too few replicas answer to find the post; try again")
+	case found.Kind != posting.Post || a.publisher.IsPurged(author, id):
+		return bareReceipt(id, api.Deleted), nil
+	default:
+		return a.publisher.Post(ctx, found, publish.Origin{Dated: true, Imported: true, Adopted: true})
+	}
 }
 
 func (a *Account) deletePost(ctx context.Context, encodedID, as string) (api.State, error) {

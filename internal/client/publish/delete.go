@@ -50,7 +50,7 @@ func (p *Publisher) delete(ctx context.Context, tombstone *posting.Record, origi
 // startDelete returns the job of a tombstone. A receipt spares it no work, since the network may have lost it.
 func (p *Publisher) startDelete(tombstone *posting.Record, origin Origin) (*job, error) {
 	id := tombstone.ID
-	t := task{Record: tombstone.Raw, ByCancel: origin.byCancel, Sent: origin.adopted}
+	t := task{Record: tombstone.Raw, ByCancel: origin.byCancel, Sent: origin.Adopted}
 	t.Asked = origin == Origin{}
 	var replacePost func(store.Writer) error
 	p.halt(id)

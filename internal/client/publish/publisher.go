@@ -135,12 +135,12 @@ type Origin struct {
 	Imported bool
 	// Lost says that the network lacks a post that was saved.
 	Lost bool
+	// Adopted says that the record was found on the network.
+	Adopted bool
 	// unbounded lets the write into a full outbox.
 	unbounded bool
 	// byCancel says that a delete was not asked for, but is how its post is cancelled.
 	byCancel bool
-	// adopted says that a delete was found on the network.
-	adopted bool
 	// current is the network's version of a profile, if that has just been read.
 	current *posting.Record
 }
@@ -202,7 +202,8 @@ func (p *Publisher) post(ctx context.Context, post *posting.Record, origin Origi
 		}
 	}
 	guessed := origin.New && post.IsOriginal() && !post.IsSetRecord() && !p.Clock.Confirmed()
-	j, err := p.submit(task{Record: post.Raw, Guessed: guessed, Taken: p.thisMoment()}, post, origin, note)
+	t := task{Record: post.Raw, Guessed: guessed, Adopted: origin.Adopted, Taken: p.thisMoment()}
+	j, err := p.submit(t, post, origin, note)
 	if err != nil {
 		return api.Receipt{}, err
 	}
@@ -238,7 +239,7 @@ func (p *Publisher) stamp(now time.Time) time.Time {
 // Adopt sees a post or delete through that was found in its author's shard. That comes first, so its terms may lack it.
 func (p *Publisher) Adopt(ctx context.Context, record *posting.Record) (api.State, error) {
 	if record.Kind == posting.Tombstone {
-		return p.delete(ctx, record.Finished(), Origin{adopted: true})
+		return p.delete(ctx, record.Finished(), Origin{Adopted: true})
 	}
 	j, err := p.submit(task{Record: record.Raw, Adopted: true}, record, Origin{}, nil)
 	if err != nil {
