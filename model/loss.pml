@@ -1,10 +1,10 @@
 /*
- * The mark that a range keeps when it stops waiting. Five honest holders and two liars, who say anything of the mark.
+ * The mark that a range keeps when it stops waiting. Five honest holders and some liars, who say anything of the mark.
  * Either a saved post is with members that are away, and every holder is in doubt, or nothing was ever lacking.
  * docs/verify/model.md explains the rules and the bounds.
  *
  * Properties: a holder that has a past, no doubt and no standing mark holds the post.
- * And no holder has a mark unless one was in doubt.
+ * And no holder has a mark unless one was in doubt, or three lie.
  *
  * -DWITHOUT=RULE takes one rule out, and a property must then fail.
  */
@@ -12,7 +12,7 @@
 #define KEEP_A_MARK       1
 #define UNSHARED_IS_DOUBT 2
 #define THREE_SET_A_MARK  3
-#define THREE_END_A_MARK  4
+#define FOUR_END_A_MARK   4
 #define MARKS_ONLY_RISE   5
 #define FOUND_BY_COPYING  6
 #ifndef WITHOUT
@@ -22,7 +22,9 @@
 
 #define PEERS        5
 #define NEWCOMERS    5
+#ifndef LIARS
 #define LIARS        2
+#endif
 #define has(mask, i) (((mask) >> (i)) & 1)
 
 #define NONE  0
@@ -46,7 +48,7 @@ hidden byte i, lost, found, none, anchor;
 
 inline check() {
 	assert(!me.sure || me.mark == LOST || me.holds);
-	assert(lacking || me.mark == NONE)
+	assert(lacking || me.mark == NONE || LIARS > 2)
 }
 
 inline renew() {
@@ -61,7 +63,7 @@ inline renew() {
 		fi
 	}
 	if
-	:: found >= 3 || found == 2 && me.mark == LOST && !rule(THREE_END_A_MARK) -> me.mark = FOUND
+	:: found >= 3 + rule(FOUR_END_A_MARK) -> me.mark = FOUND
 	:: else ->
 		if
 		:: me.mark == NONE && lost >= 2 + rule(THREE_SET_A_MARK) -> me.mark = LOST

@@ -84,7 +84,7 @@ func TestTheEndOfALaterLossLeavesAnEarlierOne(t *testing.T) {
 		t.Errorf("a stand-in is left with %+v", l)
 	}
 	found := Loss{Until: later.Until, Since: later.Since, State: Found}
-	s, _ := State{Named: oldSet, History: marked(aLoss)}.Renew(Self{ID: idOf(0)}, reports(marked(found), 1, 2, 3), now, 0)
+	s, _ := State{Named: oldSet, History: marked(aLoss)}.Renew(Self{ID: idOf(0)}, reports(marked(found), 1, 2, 3, 4), now, 0)
 	if !s.Loss.Stands() || s.Loss.compare(&found) <= 0 {
 		t.Errorf("a returner is left with %+v", s.Loss)
 	}
@@ -134,7 +134,8 @@ func TestTwoLiarsNeitherSetNorEndALoss(t *testing.T) {
 	for name, c := range map[string]struct{ own, said Loss }{
 		"set": {Loss{}, aLoss}, "found": {aLoss, found}, "accepted": {aLoss, accepted},
 	} {
-		for sayers, want := range map[int]Loss{2: c.own, 3: c.said} {
+		enough := 3 + btoi(c.said.State == Found)
+		for sayers, want := range map[int]Loss{enough - 1: c.own, enough: c.said} {
 			heard := slices.Concat(reports(marked(c.said), span(1, 1+sayers)...), reports(marked(c.own), span(1+sayers, 5)...))
 			s, ok := State{Named: oldSet, History: marked(c.own)}.Renew(Self{ID: idOf(0)}, heard, now, Suspicion)
 			if !ok || !s.Loss.equal(&want) {
@@ -187,5 +188,19 @@ func TestAGapMovesOnlyWhileOtherSetsMayBeSaving(t *testing.T) {
 		if moved := s.GapUntil() >= noon.Add(Overhang).Unix(); !ok || moved != c.moves || !moved && s.GapUntil() != cutAt {
 			t.Errorf("%s: renewed %t, with a gap until %v", name, ok, time.Unix(s.GapUntil(), 0))
 		}
+	}
+}
+
+// They could otherwise name themselves as the missing, and be found.
+func TestThreeHoldersCannotChangeWhomALossMisses(t *testing.T) {
+	said := Loss{Until: aLoss.Until + 1, Since: aLoss.Since, Missing: tagsOf(1, 2, 3), Spare: 2}
+	heard := append(reports(marked(said), 1, 2, 3), reports(marked(aLoss), 4)...)
+	s, _ := State{Named: oldSet, History: marked(aLoss)}.Renew(Self{ID: idOf(0)}, heard, now, 0)
+	back := []Present{{}}
+	for _, r := range heard {
+		back = append(back, Present{Report: r})
+	}
+	if l := s.Loss.Find(back); !l.Stands() {
+		t.Errorf("a holder takes %+v, and finds it", s.Loss)
 	}
 }
