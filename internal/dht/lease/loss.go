@@ -236,17 +236,38 @@ func (s *State) agreedLoss(reports []Report, stuck time.Duration) Loss {
 		}
 	}
 	if needed := s.Named.Replicas().Majority(); len(marks) >= needed {
-		slices.SortFunc(marks, func(a, b *Loss) int { return b.compare(a) })
-		return s.Loss.taking(marks[needed-1], marks, needed)
+		return s.Loss.takingWarily(marks, needed, max(needed, min(needed+1, len(s.Named)-1)))
 	}
 	if !s.Rooted && stuck >= Term && earliest != nil && earliest.compare(&s.Loss) > 0 {
-		return s.Loss.taking(earliest, []*Loss{earliest}, 1)
+		return s.Loss.taking([]*Loss{earliest}, 1)
 	}
 	return s.Loss
 }
 
+// takingWarily is taking where an end of the loss, or of the wait for a member, needs more to agree. A reader needs as
+// many pages, so those who cannot hide a post cannot end its mark either.
+func (l Loss) takingWarily(marks []*Loss, needed, toEnd int) Loss {
+	taken, backed := l.taking(marks, needed), l
+	if len(marks) >= toEnd {
+		backed = l.taking(marks, toEnd)
+	}
+	switch {
+	case !taken.Stands():
+		return backed
+	case !l.Stands() || !backed.Stands() || len(taken.Missing) == 0:
+		return taken
+	case len(backed.Missing) == 0:
+		backed = l
+	}
+	both := backed.plus(taken)
+	both.State = taken.State
+	return both
+}
+
 // taking returns a later mark, with as much of it as needed of some marks agree on. It keeps what that does not cover.
-func (l Loss) taking(later *Loss, marks []*Loss, needed int) Loss {
+func (l Loss) taking(marks []*Loss, needed int) Loss {
+	slices.SortFunc(marks, func(a, b *Loss) int { return b.compare(a) })
+	later := marks[needed-1]
 	slices.SortFunc(marks, func(a, b *Loss) int { return cmp.Compare(a.Since, b.Since) })
 	taken := Loss{Until: later.Until, State: later.State, Since: min(marks[needed-1].Since, later.Until)}
 	taken.Traced = !slices.ContainsFunc(marks, func(m *Loss) bool { return !m.Traced })
