@@ -151,7 +151,8 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 			"Kill no peer, and remove no stopped peer's folder, until this has passed.")
 		at, migrating := n.replica.MigratingAt()
 		report(migrating, "migrating",
-			fmt.Sprintf("Searches for words are partial until old posts have their newer terms. That now waits for the range at %.6f.", fraction(at)),
+			fmt.Sprintf("Searches for words are partial until old posts have their newer terms. "+
+				"That now waits for the range at %.6f.", fraction(at)),
 			"Wait. If that range's members have been off since the upgrade, start them, or accept their loss.")
 	}
 	if health.LostUntil != 0 {

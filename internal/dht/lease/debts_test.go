@@ -58,7 +58,8 @@ func TestADebtKeepsTheDateAtWhichItsRangeWasLastWhole(t *testing.T) {
 		"fellows have a later date":            {renew, debtor, late, 4},
 		"three fellows have an earlier one":    {renew, late, debtor, 3},
 	} {
-		heard := append(reports(c.fellow.History, span(1, 1+c.fellows)...), reports(newcomer.History, span(1+c.fellows, 5)...)...)
+		heard := reports(c.fellow.History, span(1, 1+c.fellows)...)
+		heard = append(heard, reports(newcomer.History, span(1+c.fellows, 5)...)...)
 		if s, ok := c.step(c.own, heard); !ok || s.CallSince() != cutAt {
 			t.Errorf("%s: %t, to %v, calling from %d s later", name, ok, &s.History, s.CallSince()-cutAt)
 		}

@@ -84,7 +84,8 @@ func TestTheEndOfALaterLossLeavesAnEarlierOne(t *testing.T) {
 		t.Errorf("a stand-in is left with %+v", l)
 	}
 	found := Loss{Until: later.Until, Since: later.Since, State: Found}
-	s, _ := State{Named: oldSet, History: marked(aLoss)}.Renew(Self{ID: idOf(0)}, reports(marked(found), 1, 2, 3, 4), now, 0)
+	heard := reports(marked(found), 1, 2, 3, 4)
+	s, _ := State{Named: oldSet, History: marked(aLoss)}.Renew(Self{ID: idOf(0)}, heard, now, 0)
 	if !s.Loss.Stands() || s.Loss.compare(&found) <= 0 {
 		t.Errorf("a returner is left with %+v", s.Loss)
 	}
@@ -101,11 +102,11 @@ func TestTheEndOfALaterLossLeavesAnEarlierDoubt(t *testing.T) {
 		brings History
 		stands bool
 	}{
-		"a debt":                         {later, debtor.History, true},
-		"a break from before it left":    {later, broken.History, true},
-		"the break of its return":        {later, Founded(oldSet).Break(cutAt, tomorrow, false).History, false},
-		"a debt, to those who knew it":   {traced, debtor.History, false},
-		"a mark of nearly the same date": {later, marked(Loss{Until: 1, Since: noon.Unix(), Missing: aLoss.Missing}), true},
+		"a debt":                       {later, debtor.History, true},
+		"a break from before it left":  {later, broken.History, true},
+		"the break of its return":      {later, Founded(oldSet).Break(cutAt, tomorrow, false).History, false},
+		"a debt, to those who knew it": {traced, debtor.History, false},
+		"a slightly earlier mark":      {later, marked(Loss{Until: 1, Since: noon.Unix(), Missing: aLoss.Missing}), true},
 	} {
 		if l := c.mark.Heed(&c.brings, back[:1]).Find(back); l.Stands() != c.stands {
 			t.Errorf("%s leaves %+v", name, l)

@@ -37,7 +37,7 @@ type migration struct {
 	joined atomic.Bool
 	// listed says that the store's old posts have their notes.
 	listed atomic.Bool
-	// held is where the peer's copy has been whole since the upgrade, and so has all the old posts, whatever is lost later.
+	// held is where the peer's copy has been whole since the upgrade, and so has all the old posts.
 	held atomic.Pointer[spans]
 	// ahead is the length of the ring after this peer's place that is known to be migrated.
 	ahead atomic.Uint64

@@ -37,7 +37,7 @@ type stop struct {
 
 // outcome is what visits have shown.
 type outcome struct {
-	// held is where a quorum of the replicas holds every entry of ours. Of that, spare is where they wait for nobody either.
+	// held is where a quorum of the replicas holds every entry of ours. Of that, spare is where they wait for nobody.
 	held, spare spans
 	// pending is where too few have answered yet.
 	pending spans

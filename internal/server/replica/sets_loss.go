@@ -75,7 +75,7 @@ func (l *leasing) seekLost(s *stretch, stands standing.Report) {
 	}
 }
 
-// heedReturners takes their debts from their first reports. One that is pushed out forgets them before a long copy ends.
+// heedReturners takes their debts from their first reports. One that is pushed out soon forgets them.
 func (l *leasing) heedReturners(s *stretch, present []lease.Present) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

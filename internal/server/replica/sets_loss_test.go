@@ -27,7 +27,8 @@ func TestAStoredFlagBecomesAMarkThatOutlastsRestarts(t *testing.T) {
 	if loaded, _, err = loadTable(st, 0); err != nil {
 		t.Fatal(err)
 	}
-	if gap := wire.CompletenessOf(&loaded.stretches[0].History).Gap(); gap.Kind != wire.GapLost || gap.Until < wall.Unix() {
+	gap := wire.CompletenessOf(&loaded.stretches[0].History).Gap()
+	if gap.Kind != wire.GapLost || gap.Until < wall.Unix() {
 		t.Errorf("after its day and a restart, the gap is %+v", gap)
 	}
 }

@@ -107,7 +107,7 @@ func (r *Replica) hadAllOfOurs(s *wire.Stretch) bool {
 	return hasFirstCopy(s) && len(s.History.Owed) == 0 && !s.History.Loss.Misses(r.self)
 }
 
-// reportedWhole returns the stretches in which whole replicas make a quorum with this peer, or there are too few for one.
+// reportedWhole returns the stretches in which whole replicas make a quorum with this peer, or none is possible.
 func (r *Replica) reportedWhole() spans {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -126,7 +126,8 @@ func (r *Replica) forCheck(ctx context.Context) (context.Context, context.Cancel
 	return context.WithTimeout(ctx, max(pollTimeout, 6*r.Endpoint.TypicalRTT()))
 }
 
-// holdsAllOfOurs asks a replica whether it needs this peer's copy of a span. Asking again follows up the same comparison.
+// holdsAllOfOurs asks a replica whether it needs this peer's copy of a span.
+// Asking again follows up the same comparison.
 func (r *Replica) holdsAllOfOurs(ctx context.Context, replica peerid.Peer, s span) bool {
 	ctx, cancel := r.forCheck(ctx)
 	defer cancel()

@@ -33,7 +33,8 @@ func Retire(cfg Config) *Retiree {
 // Close ends the work.
 func (t *Retiree) Close() { t.r.Close() }
 
-// MayHaveLastCopy reports whether the store has entries that their replicas do not confirm. It asks for as long as they confirm more.
+// MayHaveLastCopy reports whether the store has entries that their replicas do not confirm.
+// It asks for as long as they confirm more.
 func (t *Retiree) MayHaveLastCopy(ctx context.Context) bool {
 	var before spans
 	for {

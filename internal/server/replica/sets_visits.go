@@ -172,7 +172,9 @@ func (r *Replica) serveBring(ctx context.Context, from peerid.Peer, request wire
 
 // isAllOf reports whether something holds of the peer's copy in every part of a span.
 func (r *Replica) isAllOf(part span, holds func(wire.Completeness) bool) bool {
-	there := r.table.Load().spansWhere(func(s *stretch) bool { return spans{part}.overlaps(s.span) && holds(r.RoleAt(s.Hi).Copy) })
+	there := r.table.Load().spansWhere(func(s *stretch) bool {
+		return spans{part}.overlaps(s.span) && holds(r.RoleAt(s.Hi).Copy)
+	})
 	return len(spans{part}.minus(there...)) == 0
 }
 
