@@ -12,7 +12,6 @@ import (
 
 // An export is rendered when it is made, so one post can read differently in two, and its time can have more digits.
 // A delete is final, so an import deletes only what is marked as an older version of the very same post.
-// The member may have corrected a post here. It then keeps its id and its mark, and its text says nothing of its row.
 
 // The reasons to leave out a post that depend on what the network has.
 const (
@@ -123,68 +122,6 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	}
 	p.draft.Replaces = p.older
 	return p
-}
-
-// A kinship is what one of the network's posts is to a row.
-type kinship int
-
-const (
-	unrelated kinship = iota
-	sameText
-	olderVersion
-	laterVersion
-	maybeVersion
-	// maybeCorrection may be the row as the member has corrected it, and so is neither replaced nor joined by it.
-	maybeCorrection
-)
-
-func (s *survey) kinship(other api.Post, post archive.Record) kinship {
-	mark, marked := markOf(post)
-	its, hasMark := source.Parse(other.Payload)
-	related, isCorrected := marked && hasMark && its.ID == mark.ID, isCorrectedSince(other, post.Edited)
-	isLater := its.Edited >= mark.Edited || isCorrected
-	isRow := s.holds(other.Text, other.Time)
-	if !other.Edited.IsZero() && hasMark && s.sources[its.ID] {
-		if !related {
-			return unrelated
-		}
-		isRow = false
-	}
-	switch {
-	case other.Time.Unix() != post.Time.Unix() && isRow:
-		return unrelated // it is another post of this file, even if it has the same text
-	case isCopy(other, post) && (!related || isLater):
-		return sameText
-	case !mayShareASecond(other.Time, post.Time):
-		return unrelated // it only shares the minute, or the time that an earlier release read
-	case !isCopy(other, post) && isRow:
-		return unrelated
-	case related && post.Service == "" && isLater:
-		return laterVersion
-	case related && post.Service == "":
-		return olderVersion
-	case len(other.Payload) > 0 && !hasMark:
-		return unrelated // it is an app's
-	case isCorrected && !wouldHaveIDOf(other, post):
-		return maybeCorrection
-	case !related && post.Service != "" && s.isNewest:
-		return unrelated // it may be another service's, and so is never replaced
-	case related || !hasMark || !marked:
-		return maybeVersion
-	}
-	return unrelated
-}
-
-// isCorrectedSince reports whether the member has edited a post here, and not before some edit at its source.
-func isCorrectedSince(post api.Post, edited time.Time) bool {
-	return !post.Edited.IsZero() && post.Edited.Unix() >= edited.Unix()
-}
-
-// wouldHaveIDOf reports whether a row gets a post's very id if it is a version of that, and so cannot double it.
-func wouldHaveIDOf(other api.Post, post archive.Record) bool {
-	_, marked := markOf(post)
-	return !marked && !mayBeEdited(post) && len(post.Former) == 0 && len(other.Payload) == 0 &&
-		other.Time.Equal(post.Time.Truncate(time.Microsecond))
 }
 
 func mayBeEdited(post archive.Record) bool {
