@@ -9,7 +9,8 @@
  * peers with sound disks, no two sides have a level at all; and
  * no bloc is Whole, even by an earlier census, while one that has a level has ousted it.
  *
- * With HEALS, ending every cut in any state lets the network go on.
+ * With HEALS, ending every cut in any state lets the network go on. With WAKES, neither
+ * seating a returner nor becoming one leaves a network with nobody Whole.
  *
  * Groups of blocs are bit masks. -DWITHOUT=RULE takes one rule out, and a property
  * must then fail.
@@ -47,6 +48,9 @@
 #define MEET_THE_SEATED 30
 #define DROPS_REMEMBER  31
 #define COPY_A_SEAT     32
+#define ROOM_FOR_RETURNERS 33
+#define LENDERS_NEED_VOTES 34
+#define STRIKE_THE_SPARE 35
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -67,6 +71,9 @@
 #endif
 #ifndef HEALS
 #define HEALS 0     /* 1 checks, in every state, what a heal would lead to */
+#endif
+#ifndef WAKES
+#define WAKES 0     /* 1 checks that, and lets returners' votes count for as little as in the product */
 #endif
 #ifndef BORROWERS
 #define BORROWERS 0 /* the blocs that may give up their baseline */
@@ -144,7 +151,7 @@ byte whole, split;
 byte unsure; /* the newcomers that have disowned some, and have since seated one of those or are short */
 byte ripe; /* the returning that would be Whole by their own baseline */
 
-hidden byte weight[32], turn, actor;
+hidden byte weight[32], turn, actor, before;
 hidden byte p, q, u, answer, seats, sides[BLOCS], keeps[BLOCS], backed, shorts, worst, latest, longest, longer, agree, carried, outvoted, entered, dropped, stricken, ahead, changed;
 
 #define share(votes, total) (100 * weight[votes] >= WHOLE_SHARE * (total))
@@ -180,7 +187,8 @@ inline widen(omitted) {
 	worst = firm | me.listed & ~answer & (latest -> me.counts : ALL)
 }
 
-#define surely(votes)  (4 * weight[votes] >= 3 * weight[me.counts] || 2 * weight[(votes) & ~unsure] >= weight[me.counts])
+#define surelyOf(votes, all) (4 * weight[votes] >= 3 * weight[all] || 2 * weight[(votes) & ~unsure] >= weight[all])
+#define surely(votes)  surelyOf(votes, me.counts)
 #define carries(votes) (share((votes) & me.counts, weight[me.counts]) && surely((votes) & me.counts) && share(votes, longest) && \
 	(share((votes) & worst, weight[worst] + (latest -> 0 : unknown)) || !rule(WORST_WHOLE)))
 #define largest   (weight[me.counts | me.listed & ~answer & (rule(WORST_SPLIT) -> ALL : 0) & ~(rule(STRUCK_ENTRANTS) -> 0 : me.struck)] + \
@@ -202,7 +210,7 @@ inline survey() {
 	whole = 0; split = 0; backed = 0; shorts = 0; unsure = 0;
 	for (p : 0 .. BLOCS - 1) {
 		shorts = shorts | (!share(firm & unstruck, weight[firm])) << p;
-		unsure = unsure | ((me.disowned & (has(shorts, p) -> ALL : me.counts)) != 0 && rule(UNSURE_DROPPERS)) << p
+		unsure = unsure | WAKES * returning & one(p) | ((me.disowned & (has(shorts, p) -> ALL : me.counts)) != 0 && rule(UNSURE_DROPPERS)) << p
 	}
 	for (p : 0 .. BLOCS - 1) {
 		widen(0);
@@ -258,6 +266,10 @@ inline amend(who) {
 	}
 	entered = me.live & (me.struck & (rule(RESEAT_BY_VOTE) -> carried : ALL) |
 		~me.struck & (rule(ENTER_BY_VOTE) -> (has(whole, p) -> carried : 0) : ALL));
+	for (q : 0 .. BLOCS - 1) { /* one at a time, while the votes that are sure stay enough */
+		agree = me.counts | entered & (2 * one(q) - 1);
+		entered = entered & ~((WAKES && has(unsure & ~me.counts, q) && rule(ROOM_FOR_RETURNERS) && !surelyOf(agree & answer, agree)) << q)
+	}
 	dropped = me.struck & ~me.live & (has(whole, p) -> (rule(DROP_BY_VOTE) -> carried : ALL) : DAYS * outvoted);
 	changed = entered & ~me.counts | (rule(DROPS_REMEMBER) -> dropped : 0);
 	me.fresh = me.fresh | (earlier != 0 -> entered & (~me.counts | me.struck) : 0);
@@ -276,6 +288,8 @@ inline amend(who) {
 	ahead = me.live != one(p) && (me.live & ~(ahead & me.counts & ~me.struck)) == 0;
 	stricken = (DAYS || has(whole, p) && (ahead || share(me.counts & me.live & ~me.struck, weight[me.counts])) ->
 		me.listed & ~me.live & ~me.struck : 0);
+	agree = seatingMe & ~stricken | answer & ~me.counts;
+	stricken = stricken & ~(WAKES && rule(STRIKE_THE_SPARE) && !carries(agree) -> seatingMe : 0);
 	me.struck = me.struck | stricken;
 	me.unsaved = (me.unsaved | RESTARTS * stricken) & me.struck;
 	printf("bloc %d lists %d, counts %d and has struck %d\n", p, me.listed, me.counts, me.struck)
@@ -380,6 +394,9 @@ inline cut(side, isBridged) {
 #define atRest(b) (has(dead, b) || has(whole, b) && bloc[b].counts == living)
 #define settled   (atRest(0) && atRest(1) && atRest(2) && atRest(3) && atRest(BLOCS - 1))
 #define own bloc[_pid]
+/* The lenders still count it in full, and are too few to be Whole by themselves. */
+#define onlyMisses(b) (!has(whole & own.reach, b) || has(bloc[b].counts & ~bloc[b].struck, _pid) && !share(whole & own.reach, weight[bloc[b].counts]))
+#define needsMyVote (WAKES && rule(LENDERS_NEED_VOTES) && onlyMisses(0) && onlyMisses(1) && onlyMisses(2) && onlyMisses(3))
 #define named     (own.listed & (rule(RETIRE_THE_DEAD) -> dead & ~MOVERS : ~own.reach))
 #define mayRetire (has(whole | split, _pid) || (own.reach | dead) == ALL || !rule(NO_OTHERS_RUN))
 #define retirable (mayRetire && !has(dead, _pid) -> named : 0)
@@ -405,15 +422,18 @@ inline retire() {
 active [BLOCS] proctype peers() {
 end:	do
 	:: d_step { own.live != own.reach -> follow(_pid); survey(); skip }
-	:: d_step { has(whole | split, _pid) && (own.live != own.counts || own.live != own.listed || own.struck != 0 || own.heardOf > 0) -> amend(_pid); survey(); skip }
+	:: d_step { has(whole | split, _pid) && (own.live != own.counts || own.live != own.listed || own.struck != 0 || own.heardOf > 0) ->
+		before = whole; amend(_pid); survey(); assert(!WAKES || before == 0 || whole != 0)
+	}
 	:: d_step { !has(whole | borrowing, _pid) && unseated(_pid) != 0 -> learn(_pid); survey(); skip }
 #if JOINERS > 0
 	:: d_step { mayYield(_pid) -> yield(_pid); survey(); skip }
 #endif
 #if BORROWERS + JOINERS > 0
 	:: d_step {
-		has(BORROWERS & ~returning & own.reach, _pid) && (outranked(_pid) || !rule(BETTER_LENDER)) ->
-		returning = returning | one(_pid); printf("bloc %d borrows\n", _pid); follow(_pid); survey(); skip
+		has(BORROWERS & ~returning & own.reach, _pid) && (outranked(_pid) || !rule(BETTER_LENDER)) && !needsMyVote ->
+		before = whole; returning = returning | one(_pid); printf("bloc %d borrows\n", _pid); follow(_pid); survey();
+		assert(!WAKES || before == 0 || whole != 0)
 	}
 	:: d_step { lent(_pid) && own.listed != own.live -> prune(_pid); survey(); skip }
 	:: d_step { lent(_pid) -> enrol(_pid); survey(); skip }

@@ -3,18 +3,19 @@ package standing
 // amend makes the changes of the baseline that a census allows.
 func (s *State) amend(c *Census, now Time) {
 	s.contested = nil
+	amended := *c
 	for i, p := range c.proposals {
 		switch st := s.find(p.subject); {
 		case st == nil:
 		case p.kind() == oust && !st.live:
 			s.settleOusting(st, c, i)
 		case p.kind() == enter && st.live && c.passes(c.agreesTo(i)):
-			s.settleEntering(st, c, now)
+			s.settleEntering(st, &amended, now)
 		case p.kind() == leave && st.struck && !st.live:
 			s.settleLeaving(st, c, i, now)
 		}
 	}
-	s.strikeEvicted(c, now)
+	s.strikeEvicted(c, &amended, now)
 	if s.level == Whole {
 		s.noteLongerLists(c, now)
 		s.tidy(now)
@@ -25,7 +26,7 @@ func (s *State) amend(c *Census, now Time) {
 // would pass for news, and cost this peer its level.
 func (s *State) settleEntering(st *seat, c *Census, now Time) {
 	behind := func(v *voter) bool { return v.Member == st.Member && v.enrolled() && v.Level == CutOff }
-	if st.struck && st.counts || (s.level == Whole || st.struck) && c.others(behind) == 0 {
+	if st.struck && st.counts || (s.level == Whole || st.struck) && c.others(behind) == 0 && c.bears(st.Member, (*voter).seat) {
 		s.enter(st, now)
 	}
 }
@@ -64,7 +65,7 @@ func (s *State) giveUp(st *seat, now Time) {
 
 // strikeEvicted strikes no more at a time than leaves a Whole share with a vote to spare, or the shares would not
 // overlap. Nor may two sides that had evicted each other both strike the other when they meet.
-func (s *State) strikeEvicted(c *Census, now Time) {
+func (s *State) strikeEvicted(c, amended *Census, now Time) {
 	total, kept := 0, 0
 	for i := range s.seats {
 		st := &s.seats[i]
@@ -75,7 +76,7 @@ func (s *State) strikeEvicted(c *Census, now Time) {
 	strikes := s.level == Whole || c.large && mayStrike && !s.Borrows()
 	for i := range s.seats {
 		st := &s.seats[i]
-		if st.listed && !st.live && (strikes && (mayStrike || !st.counts) || st.longGone(now)) {
+		if st.listed && !st.live && (strikes && (mayStrike || !st.counts) && amended.bears(st.Member, (*voter).strike) || st.longGone(now)) {
 			s.strike(st)
 		}
 	}

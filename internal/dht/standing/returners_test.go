@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -58,4 +59,52 @@ func TestAPeerThatIsReadmittedUnawaresHasABreak(t *testing.T) {
 	w.census(few[0])
 	w.expect(Whole, few[0])
 	expectBreaks(few[0])
+}
+
+func expectWholeAfterWaking(w *world, sleepers, dead []*peer) {
+	w.t.Helper()
+	nap(dead, true)
+	w.run(2 * round)
+	nap(sleepers, false)
+	w.run(3 * time.Minute)
+	for _, p := range w.peers {
+		if !p.asleep && (w.level(p) != Whole || p.Borrows()) {
+			w.t.Fatalf("%v is %v", p, w.level(p))
+		}
+	}
+}
+
+// Those who stayed are just Whole. With all returners seated, their own votes would be under half.
+func TestReturnersDoNotCutOffANetworkThatHasLostMembersMeanwhile(t *testing.T) {
+	for _, c := range []struct{ members, sleepers, dead int }{{7, 2, 2}, {8, 3, 2}, {11, 3, 3}} {
+		for seed := range uint64(8) {
+			t.Run(fmt.Sprint(c, seed), func(t *testing.T) {
+				w := newWorld(t, c.members, seed)
+				sleepers, dead := w.peers[:c.sleepers], w.peers[c.sleepers:c.sleepers+c.dead]
+				nap(sleepers, true)
+				w.run(2 * time.Minute)
+				w.expectBaseline(c.members-c.sleepers, dead...)
+				expectWholeAfterWaking(w, sleepers, dead)
+			})
+		}
+	}
+}
+
+// The survivor has had no votes to strike the sleepers, and is Whole again on theirs.
+func TestSleepersKeepTheirBaselineWhileALenderRestsOnIt(t *testing.T) {
+	for _, c := range []struct{ members, sleepers int }{{3, 1}, {5, 2}} {
+		for seed := range uint64(8) {
+			t.Run(fmt.Sprint(c, seed), func(t *testing.T) {
+				w := newWorld(t, c.members, seed)
+				sleepers, dead := w.peers[:c.sleepers], w.peers[c.sleepers:2*c.sleepers]
+				nap(sleepers, true)
+				w.skip(silence)
+				for _, p := range w.peers[c.sleepers:] {
+					w.evict(p, sleepers...)
+				}
+				w.run(time.Minute)
+				expectWholeAfterWaking(w, sleepers, dead)
+			})
+		}
+	}
 }

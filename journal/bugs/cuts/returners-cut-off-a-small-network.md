@@ -1,0 +1,27 @@
+# Two members that woke cut off a network that was working
+
+**Fixed.** **Found by** a tester, in a recorded run among 16 members.
+
+**How it showed.** Of seven members, two nap and are dropped. Two others crash, and the last three go on, whole. When the sleepers wake, all five are whole for about 10 s, and then cut off for good.
+That was so in 9 networks of 16 for the tester, and in 3 of 6 for us. Among five members it took the same faults. Among three it takes one nap and one crash.
+
+**Cause.** A returner's vote is in doubt until it has enrolled, so with under 75% answering, the other votes must be half of the baseline. Three different steps could take that half away from a whole member.
+Nothing brought it back, since only a whole member can drop the dead, or lend the level on which a returner enrols.
+
+| Step | Where | Fix |
+|---|---|---|
+| The three seated both returners, which made them three of seven. | 7, 8 and 11 members | A member seats a returner only if its census would still be whole. With one seated it can drop the dead, which makes room for the next. |
+| The survivor had been too few to strike the sleepers, and was whole again on their votes. They gave up their baselines to borrow that level. | 3 and 5 members | A member keeps its baseline while its lenders only miss it, are too few to strike it, and over a quarter are silent. It is split until it is back in their tables. |
+| The survivor took one sleeper back and struck the other, since its table still had the two dead. | 5 members | A member strikes one that still votes only if its census would be whole without that vote. |
+
+We found the second and third by playing naps, then crashes, then the wake on the real state, for 3 to 16 members. All three only put a change off, which is always safe.
+The first holds for any vote that is in doubt, and so for copies and for newcomers that may go back on a vote.
+
+**What failed.** Keeping the baseline however many answer. Fifteen of twenty that had resigned then stayed split, struck nobody, and left the rest cut off when they stopped.
+
+**Cost.** A second returner waits about 20 s more for its seat, and borrows meanwhile. A census whose level rests on an evicted member waits for its slower voters.
+
+**What is left.** Among five, one of two sleepers may have been struck before the other was evicted. The baseline is then as good as four, and two crashes are half of it.
+A crash in the seconds between a sleeper's borrowing and its enrolling can still cut off three or five members. Both end when the crashed return or are retired.
+
+**Tests.** `TestReturnersDoNotCutOffANetworkThatHasLostMembersMeanwhile` and `TestSleepersKeepTheirBaselineWhileALenderRestsOnIt`. `model/standing.pml` has the three rules.
