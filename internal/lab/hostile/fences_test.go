@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,7 +66,7 @@ func TestAFenceOutlastsItsWitnesses(t *testing.T) {
 }
 
 // sleepThroughALoss kills five replicas, and has three of the next five sleep until those have been dropped.
-func (w *world) sleepThroughALoss(near []*device) {
+func (w *world) sleepThroughALoss(near []*device, meanwhile ...func()) {
 	w.start()
 	w.publish(1)
 	time.Sleep(2 * due)
@@ -75,6 +76,9 @@ func (w *world) sleepThroughALoss(near []*device) {
 	sleepers := near[6:9]
 	setState(sleepers, simnet.Asleep)
 	time.Sleep(fencedWithin)
+	for _, f := range meanwhile {
+		f()
+	}
 	setState(sleepers, simnet.Awake)
 	time.Sleep(6 * due)
 }
@@ -130,6 +134,48 @@ func TestNapsDoNotShutAGateThatHasLostReplicas(t *testing.T) {
 		time.Sleep(due)
 		w.restart(gate[5])
 		time.Sleep(due)
+		w.saveWithin(due)
+	})
+}
+
+// The sleepers hear nothing of the retirement, and so are like newcomers to the range.
+func TestFlanksGiveTheFencesOfTheRetired(t *testing.T) {
+	inShrunkenNetwork(t, 36, func(w *world, near []*device) {
+		w.corrupt(near[len(near)-4:], keepFencesSecret()) // their own ranges have lost the five too, and keep the fences
+		w.sleepThroughALoss(near, func() {
+			var keys []string
+			for _, d := range near[:5] {
+				keys = append(keys, d.peer().ID.String())
+			}
+			for _, d := range slices.Concat(near[5:6], near[9:]) {
+				w.check(d.Retire(w.ctx, keys))
+			}
+			time.Sleep(3 * time.Minute)
+		})
+		for _, d := range near[5:10] {
+			if _, _, writes := d.Duty(wordShard().Position()); !writes {
+				w.Error("a replica acknowledges nothing")
+			}
+		}
+		w.saveWithin(due)
+	})
+}
+
+// Only the holders still give their word, as when all others have had breaks since the loss.
+func TestAFenceOutlastsRestartsInTurn(t *testing.T) {
+	inShrunkenNetwork(t, 24, func(w *world, near []*device) {
+		w.corrupt(near[14:], keepFencesSecret())
+		w.start()
+		w.publish(1)
+		time.Sleep(2 * due)
+		for _, d := range near[:5] {
+			d.host.Unplug()
+		}
+		w.saveWithin(fencedWithin)
+		for _, d := range near[5:10] {
+			w.restart(d)
+			time.Sleep(4 * due)
+		}
 		w.saveWithin(due)
 	})
 }
