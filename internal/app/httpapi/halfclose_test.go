@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -42,6 +45,63 @@ func TestAClientThatClosesItsSendingSideGetsItsReply(t *testing.T) {
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusCreated {
 		t.Errorf("status %d", response.StatusCode)
+	}
+}
+
+// queuingPeer has the changes of lists wait until their caller gives up.
+type queuingPeer struct {
+	api.Peer
+	stopped chan time.Time
+}
+
+func (p queuingPeer) wait(ctx context.Context) error {
+	<-ctx.Done()
+	p.stopped <- time.Now()
+	return ctx.Err()
+}
+
+func (p queuingPeer) SetFollowed(ctx context.Context, _, _ string, _ bool) (api.FollowReceipt, error) {
+	return api.FollowReceipt{}, p.wait(ctx)
+}
+
+func (p queuingPeer) PublishMutes(ctx context.Context, _ string, _ bool) (api.MuteListReceipt, error) {
+	return api.MuteListReceipt{}, p.wait(ctx)
+}
+
+func (p queuingPeer) MakeMuteListChange(ctx context.Context, _ *api.MuteListChange) (api.MuteListReceipt, error) {
+	return api.MuteListReceipt{}, p.wait(ctx)
+}
+
+func (p queuingPeer) FollowMutes(ctx context.Context, _, _ string, _ bool) (api.MuteList, error) {
+	return api.MuteList{}, p.wait(ctx)
+}
+
+func (p queuingPeer) Submit(ctx context.Context, _ api.Prepared) (api.Outcome, error) {
+	return api.Outcome{}, p.wait(ctx)
+}
+
+func TestAChangeOfAListStopsWhenItsCallerHasGone(t *testing.T) {
+	for _, route := range [][3]string{
+		{http.MethodPut, "/v1/follows/k"},
+		{http.MethodDelete, "/v1/follows/k"},
+		{http.MethodPut, "/v1/published-mutes"},
+		{http.MethodDelete, "/v1/published-mutes"},
+		{http.MethodPut, "/v1/followed-mutes/k"},
+		{http.MethodPost, "/v1/mute-list-changes/c"},
+		{http.MethodPost, "/v1/writes", `{"mute_list_change":"c"}`},
+	} {
+		for _, leavesAfter := range []time.Duration{0, 3 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, leave := context.WithTimeout(t.Context(), leavesAfter)
+				defer leave()
+				peer, began := queuingPeer{stopped: make(chan time.Time, 1)}, time.Now()
+				request := httptest.NewRequestWithContext(ctx, route[0], route[1], strings.NewReader(route[2]))
+				InProcess(peer).ServeHTTP(httptest.NewRecorder(), request)
+				if ran := (<-peer.stopped).Sub(began); ran != max(leavesAfter, 2*time.Second) {
+					t.Errorf("%s, left after %v, runs for %v", route, leavesAfter, ran)
+				}
+			})
+		}
 	}
 }
 

@@ -194,17 +194,6 @@ func (h *handler) asJSON(route Route) http.HandlerFunc {
 	}
 }
 
-// outlastingEOF returns a request's context, for as long as its client may be waiting. The server ends
-// the original when it reads the end of the stream, though the client may only have closed its sending side.
-func outlastingEOF(request context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(request))
-	stop := context.AfterFunc(request, func() { time.AfterFunc(replyTimeout, cancel) })
-	return ctx, func() {
-		stop()
-		cancel()
-	}
-}
-
 // fail sends err and returns its status. It logs the route alone, since paths hold users' text.
 func (h *handler) fail(w http.ResponseWriter, r *http.Request, err error) int {
 	status := WriteError(w, err)

@@ -93,6 +93,11 @@ func (c *Client) Prepare(ctx context.Context, write api.Write) (api.Prepared, er
 }
 
 func (h *handler) submit(ctx context.Context, signed api.Prepared) (int, any, error) {
+	if signed.MuteListChange != "" { // it waits for the list's turn
+		var cancel context.CancelFunc
+		ctx, cancel = whileAwaited(ctx)
+		defer cancel()
+	}
 	outcome, err := h.Peer.Submit(ctx, signed)
 	if outcome.Post != nil {
 		outcome.Post = new(withLists(*outcome.Post))
