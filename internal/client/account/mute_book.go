@@ -54,6 +54,8 @@ type mutes struct {
 	Spared  keySet `cbor:"3,keyasint,omitempty"`
 	// Delisted are those of Spared that a change has kept off its list. Another device may list them again.
 	Delisted keySet `cbor:"4,keyasint,omitempty"`
+	// Fresh are those of Muted that this peer has not posted since they were muted. A publishing renews them.
+	Fresh keySet `cbor:"5,keyasint,omitempty"`
 }
 
 // muteBook holds the mutes of all who use a peer. The zero key owns those of a default identity that is yet to be made.
@@ -90,6 +92,7 @@ func (b *muteBook) heeds(owner, key posting.Key) bool {
 func (b *muteBook) setMuted(owner, key posting.Key, muted bool) {
 	m := b.ByOwner[owner]
 	m.Muted, m.Spared = m.Muted.with(key, muted), m.Spared.with(key, !muted)
+	m.Fresh = m.Fresh.with(key, muted)
 	if len(m.Spared) > maxMuted { // an unmute is never refused, so those that overrule no list make room
 		idle := func(old posting.Key) bool { return old != key && !b.lists(owner, old) }
 		m.Spared = slices.DeleteFunc(slices.Clone(m.Spared), idle)
@@ -110,6 +113,14 @@ func (b *muteBook) forgetDelisted(owner posting.Key) {
 	b.ByOwner[owner] = m
 }
 
+func (b *muteBook) setFresh(owner posting.Key, keys keySet, fresh bool) {
+	m := b.ByOwner[owner]
+	if m.Fresh = m.Fresh.without(keys); fresh {
+		m.Fresh = setOf(m.Fresh, keys.within(m.Muted))
+	}
+	b.ByOwner[owner] = m
+}
+
 func (b *muteBook) setFollowed(owner, publisher posting.Key, followed bool) {
 	m := b.ByOwner[owner]
 	m.Follows = m.Follows.with(publisher, followed)
@@ -124,6 +135,7 @@ func (b *muteBook) handOn(from, owner posting.Key) {
 		Muted:    setOf(early.Muted, own.Muted),
 		Follows:  setOf(early.Follows, own.Follows),
 		Spared:   setOf(early.Spared, own.Spared),
+		Fresh:    setOf(early.Fresh, own.Fresh),
 		Delisted: own.Delisted.without(early.Spared),
 	}
 }

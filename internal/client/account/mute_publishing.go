@@ -110,7 +110,7 @@ func (a *Account) beginListChange(ctx context.Context, as string, public bool) (
 	c := &listChange{Change: keyset.Withdraw(api.MuteListLabel)}
 	if own := a.muteBook().ByOwner[owner]; public {
 		c.unmuted = own.Spared.without(own.Delisted)
-		c.Change = keyset.Update(api.MuteListLabel, own.Muted, c.unmuted)
+		c.Change = keyset.Update(api.MuteListLabel, own.Muted, c.unmuted).Renewing(own.Fresh)
 		c.Muted, c.Unmuted = own.Muted.inHex(), c.unmuted.inHex()
 	}
 	if owner == (posting.Key{}) && len(c.Muted) > 0 {
@@ -206,6 +206,7 @@ func (a *Account) writeInChange(
 				c.written[record.ID] = &ownWrite{post: record}
 			}
 			a.watchWithdrawal(record)
+			a.noteRenewed(c, a.setRecord(record))
 			return api.Outcome{State: receipt.State, Post: &receipt}, nil
 		}
 	})
@@ -288,13 +289,24 @@ func (a *Account) noteDelisted(c *listChange) {
 	})
 }
 
+// noteRenewed spares later publishings the keys of a post, so that a repeat goes on from there.
+func (a *Account) noteRenewed(c *listChange, r keyset.Record) {
+	keys := setOf(r.Keys()).within(a.muteBook().ByOwner[c.owner].Fresh)
+	if c.label == api.MuteListLabel && !r.IsUnpacked() && len(keys) > 0 {
+		_ = a.changeMutes(func(book *muteBook) error { // or the next publishing renews them again
+			book.setFresh(c.owner, keys, false)
+			return nil
+		})
+	}
+}
+
 // isNeededEntry reports whether a pending write is an entry of a pack. To cancel that would take its key off the list.
 func isNeededEntry(w api.PendingWrite) bool {
 	return w.Kind == api.PostWrite && w.Held != api.ByLoss && keyset.Record{Labels: w.Labels}.IsUnpacked()
 }
 
 // beforeCancel refuses to cancel a needed entry. If a delete is cancelled, a list may keep keys that were noted as
-// taken off, so the identity's unmutes count again.
+// taken off, so the identity's unmutes count again. If a post is, its mutes do.
 func (a *Account) beforeCancel(pendingID string) error {
 	writes, err := a.publisher.Pending()
 	for _, write := range writes {
@@ -303,6 +315,11 @@ func (a *Account) beforeCancel(pendingID string) error {
 		case write.ID != pendingID:
 		case isNeededEntry(write):
 			return errEntryNeeded
+		case write.Kind == api.PostWrite && posting.SetOf(write.Text, write.Labels) == api.MuteListLabel:
+			return a.changeMutes(func(book *muteBook) error {
+				book.setFresh(owner, setOf(keyset.Record{Payload: write.Payload}.Keys()), true)
+				return nil
+			})
 		case write.Kind == api.DeleteWrite && write.Text == "" && len(a.muteBook().ByOwner[owner].Delisted) > 0:
 			return a.changeMutes(func(book *muteBook) error {
 				book.forgetDelisted(owner)

@@ -52,7 +52,7 @@ func (a *Account) BeginFollowChange(
 		if err != nil {
 			return nil, err
 		}
-		c := &listChange{Change: keyset.Update(api.FollowsLabel, add, remove), unfollowed: remove}
+		c := &listChange{Change: keyset.Update(api.FollowsLabel, add, remove).Renewing(add), unfollowed: remove}
 		c.Public = true
 		return a.begin(ctx, c, setName{owner, api.FollowsLabel})
 	})

@@ -14,10 +14,13 @@ var ErrWithdrawn = errors.New("the set has been withdrawn")
 // Posted of each post that is accepted, and repeats that until Next has no more. It may stop anywhere.
 type Change struct {
 	label string
-	// add are the keys that it has neither posted nor seen in the set. So it adds none twice, which could undo another
-	// device's removal.
-	add    []posting.Key
-	remove map[posting.Key]bool
+	// add are the keys that it has neither posted nor, unless it renews them, seen in the set. So it adds none twice,
+	// which could undo another device's removal.
+	add           []posting.Key
+	remove, renew map[posting.Key]bool
+	// replaced are the IDs of the records in its first read whose keys it all renews, and the tags of that read's packs'
+	// entries. It replaces none that it finds later, or two devices could each delete the other's. posted are its own.
+	replaced, posted map[string]bool
 	// unpacked are the tags of the entries that it has posted. One that met its tombstone never shows in the set.
 	unpacked map[string]bool
 	// withdraws says that its withdrawal is yet to be posted, and withdrew that it has been.
@@ -29,11 +32,30 @@ type Change struct {
 
 // Update returns a change that adds some keys to the set with this label, and removes others.
 func Update(label string, add, remove []posting.Key) *Change {
-	c := &Change{label: label, add: slices.Clone(add), remove: map[posting.Key]bool{}, unpacked: map[string]bool{}}
-	for _, key := range remove {
-		c.remove[key] = true
+	return &Change{
+		label: label, add: slices.Clone(add), remove: asSet(remove),
+		unpacked: map[string]bool{}, replaced: map[string]bool{}, posted: map[string]bool{},
 	}
+}
+
+// Renewing has an update post some of the keys that it adds even if the set has them. Another device's delete of their
+// records may be pending, and only a record that it has not seen outlives that.
+func (c *Change) Renewing(keys []posting.Key) *Change {
+	c.renew = asSet(keys)
 	return c
+}
+
+func asSet(keys []posting.Key) map[posting.Key]bool {
+	set := map[posting.Key]bool{}
+	for _, key := range keys {
+		set[key] = true
+	}
+	return set
+}
+
+// isWithin reports whether a record has keys, and only some of these.
+func (r Record) isWithin(keys map[posting.Key]bool) bool {
+	return len(r.Keys()) > 0 && !slices.ContainsFunc(r.Keys(), func(key posting.Key) bool { return !keys[key] })
 }
 
 // Withdraw returns a change that empties the set with this label, and voids what other devices have yet to send.
@@ -70,7 +92,8 @@ func (c *Change) Posted(r Record) {
 		c.withdraws, c.withdrew = false, true
 	case r.IsUnpacked() && c.unpacked != nil:
 		c.unpacked[r.tag()] = true
-	default:
+	case c.posted != nil:
+		c.posted[r.ID] = true
 		c.add = slices.DeleteFunc(c.add, func(key posting.Key) bool { return slices.Contains(keys, key) })
 	}
 }
@@ -85,6 +108,7 @@ func (c *Change) Next(s Set) (Step, error) {
 	}
 	if !c.begun {
 		c.begun, c.epoch = true, s.Epoch()
+		c.findReplaced(s)
 	}
 	step := Step{Deletes: s.Void()}
 	if s.Epoch() > c.epoch {
@@ -95,6 +119,7 @@ func (c *Change) Next(s Set) (Step, error) {
 	}
 	c.removeFrom(s, &step)
 	c.addTo(s, &step)
+	c.dropReplaced(s, &step)
 	return step, nil
 }
 
@@ -167,15 +192,60 @@ func (c *Change) unpack(pack Record, isPending map[string]bool, step *Step) (don
 	return done
 }
 
-// addTo packs only what fills a pack, since a key in an entry is the cheaper to remove.
+// addTo packs only what fills a pack, since a key in an entry is the cheaper to remove. It puts no key in a second pack
+// that stays, so renewals leave each in at most two records.
 func (c *Change) addTo(s Set, step *Step) {
-	members := s.Keys()
-	c.add = slices.DeleteFunc(c.add, func(key posting.Key) bool { return members[key] })
-	for rest := c.add; len(rest) > 0; {
-		size := 1
-		if len(rest) >= PackSize {
-			size = PackSize
+	members, unsent, packed := s.Keys(), map[posting.Key]bool{}, map[posting.Key]bool{}
+	for _, r := range s {
+		if r.Epoch() < c.epoch || r.Deleting {
+			continue
 		}
-		step.Posts, rest = append(step.Posts, newRecord(c.label, c.epoch, rest[:size])), rest[size:]
+		for _, key := range r.Keys() {
+			unsent[key] = unsent[key] || r.Pending && !r.IsUnpacked() // any device can name an entry of a pack
+			packed[key] = packed[key] || len(r.Keys()) > 1 && !c.replaced[r.ID]
+		}
+	}
+	c.add = slices.DeleteFunc(c.add, func(key posting.Key) bool { return members[key] && !c.renew[key] || unsent[key] })
+	var loose, single []posting.Key
+	for _, key := range c.add {
+		if packed[key] {
+			single = append(single, key)
+		} else {
+			loose = append(loose, key)
+		}
+	}
+	for ; len(loose) >= PackSize; loose = loose[PackSize:] {
+		step.Posts = append(step.Posts, newRecord(c.label, c.epoch, loose[:PackSize]))
+	}
+	for entry := range slices.Chunk(slices.Concat(loose, single), 1) {
+		step.Posts = append(step.Posts, newRecord(c.label, c.epoch, entry))
+	}
+}
+
+func (c *Change) findReplaced(s Set) {
+	for _, r := range s {
+		if r.Epoch() >= c.epoch {
+			c.replaced[r.ID] = r.isWithin(c.renew)
+			for _, entry := range r.unpack(c.label) {
+				c.replaced[entry.tag()] = true
+			}
+		}
+	}
+}
+
+// dropReplaced deletes a record only once its keys are in saved ones of this change, since a pending one can be
+// cancelled. It does not wait for that.
+func (c *Change) dropReplaced(s Set, step *Step) {
+	var saved []posting.Key
+	for _, r := range s {
+		if c.posted[r.ID] && !r.Pending && !r.Deleting {
+			saved = append(saved, r.Keys()...)
+		}
+	}
+	renewed := asSet(saved)
+	for _, r := range s {
+		if (c.replaced[r.ID] || c.replaced[r.tag()]) && !r.Pending && !r.Deleting && r.isWithin(renewed) {
+			step.Deletes = append(step.Deletes, r.ID)
+		}
 	}
 }

@@ -1,0 +1,91 @@
+package searches_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/keyset"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+)
+
+func TestALaterAdditionOutlivesAnotherDevicesPendingRemoval(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		cutOff := cutOffAtTheGate(w)
+		for label, set := range map[string]func(api.Peer, bool) api.State{
+			api.FollowsLabel:  func(p api.Peer, on bool) api.State { return Must(p.SetFollowed(w.Ctx, "", pest(0), on)).State },
+			api.MuteListLabel: func(p api.Peer, on bool) api.State { return publishAs(w, p, on, 0) },
+		} {
+			for _, isApp := range []bool{false, true} {
+				device := w.Phone()
+				var phone, laptop api.Peer = device, w.LaptopOf(device)
+				if isApp {
+					phone, laptop = App(device), App(w.Phone())
+				}
+				set(laptop, true)
+				time.Sleep(Due)
+				cutOff.Store(device)
+				removal := set(phone, false)
+				cutOff.Store(nil)
+				addition := set(laptop, true)
+				Offline(device, false)
+				w.Drain(device)
+				time.Sleep(Due)
+				records := Must(api.ReadSet(w.Ctx, w.Peers[1].Search, Must(laptop.Identities(w.Ctx))[0].Key, label, 10))
+				if removal != api.Pending || addition != api.Saved || len(records) != 1 {
+					t.Errorf("%s, app %t: %s, then %s, leaves %d records", label, isApp, removal, addition, len(records))
+				}
+			}
+		}
+	})
+}
+
+func TestAPublishingRenewsOnlyWhatHasBeenMutedSinceTheLast(t *testing.T) {
+	InWorld(t, 6, 2, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		const count = 2*keyset.PackSize + 1
+		for range 2 { // the second round renews every key, and its repeats go on from where the rate stops them
+			mutePests(w, phone, count)
+			NextPeriod()
+			for try := 0; ; try++ {
+				if _, err := phone.PublishMutes(w.Ctx, "", true); err == nil {
+					break
+				} else if !errors.As(err, new(*api.RateLimitError)) || try == 3 {
+					t.Fatal(err)
+				}
+				NextPeriod()
+			}
+			expectPublic(w, phone, pests(0, count)...)
+		}
+		before := recordsOf(w, phone)
+		NextPeriod()
+		Must(phone.PublishMutes(w.Ctx, "", true))
+		if after := recordsOf(w, phone); len(after) != len(before) || after[0].ID != before[0].ID {
+			t.Error("a publishing with no new mute has written")
+		}
+	})
+}
+
+// An unfollow deletes the records that it sees, and leaves nothing that a follow could meet.
+func TestKnownBugAnUnfollowLosesToAnEarlierPendingFollow(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		cutOff, phone := cutOffAtTheGate(w), w.Phone()
+		laptop := w.LaptopOf(phone)
+		cutOff.Store(phone)
+		Must(phone.SetFollowed(w.Ctx, "", pest(0), true))
+		cutOff.Store(nil)
+		time.Sleep(time.Minute)
+		unfollow := Must(laptop.SetFollowed(w.Ctx, "", pest(0), false))
+		Offline(phone, false)
+		w.Drain(phone)
+		time.Sleep(Due)
+		knownbug.Always(t, func() error {
+			if unfollow.State == api.Saved && len(Must(laptop.Follows(w.Ctx, "")).Keys) > 0 {
+				return errors.New("the key is followed")
+			}
+			return nil
+		})
+	})
+}
