@@ -285,7 +285,7 @@ func TestAListOfAnEarlierReleaseIsReadChangedAndWithdrawn(t *testing.T) {
 			}
 			publishAs(w, warden, true, 1, 20)
 			publishAs(w, warden, false, 0, 16)
-			expectPublic(w, warden, append(pests(1, 16), pests(17, 21)...)...)
+			expectPublic(w, warden, slices.Concat(pests(1, 2), pests(1, 16), pests(17, 21))...) // one has been renewed
 			Must(warden.PublishMutes(w.Ctx, "", false))
 			if expectPublic(w, warden); len(recordsOf(w, warden)) != 1 {
 				t.Error("more is left than the withdrawal")
