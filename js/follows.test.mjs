@@ -32,6 +32,27 @@ test("a timeline has names, and the circle tells a person from a copy", async ()
   assert.deepEqual(results.map(({ key, followed_by }) => [key, followed_by]), [[person.key, 1], [copy.key, undefined]]);
 });
 
+test("an unfollow finds the client's own follow that searches still lack, also after a reload", async (t) => {
+  const items = new Map();
+  const memory = { getItem: (name) => items.get(name) ?? null, setItem: (name, value) => void items.set(name, value) };
+  const [options, honestFetch] = [{ keys: await newKeys(), memory }, fetch];
+  const lagging = t.mock.method(globalThis, "fetch", async (path, init) =>
+    path.includes("/v1/search") ? Response.json({ results: [], partial: false, next: null }) : honestFetch(path, init),
+  );
+  const hasty = await connect(url, options);
+  await follow(hasty, String(friend.key));
+  assert.deepEqual(await followsOf(hasty), [friend.key]);
+  await unfollow(await connect(url, options), String(friend.key));
+  lagging.mock.restore();
+  assert.deepEqual(await followsOf(friend, hasty.key), []);
+});
+
+test("an unfollow that does not wait for an earlier follow still undoes it", async () => {
+  const [hasty, key] = [await member(), String(friend.key)];
+  assert.deepEqual(await Promise.all([follow(hasty, key), unfollow(hasty, key)]), [{ listed: 1 }, { listed: 0 }]);
+  assert.deepEqual(await followsOf(friend, hasty.key), []);
+});
+
 test("bad input is refused", async () => {
   await assert.rejects(follow(viewer, "@ana"), { code: "invalid" });
   await assert.rejects(follow(await connect(url), String(friend.key)), { code: "invalid" });

@@ -15,6 +15,22 @@ const pageSize = 100;
 /** @type {(code: string, message: string) => MurmurError} */
 const failure = (code, message) => new MurmurError({ code, message });
 
+const withdrawn = () => failure("conflict", "the list has been withdrawn since this change began");
+
+/**
+ * A client's changes of one list take turns, so that each finds what the earlier ones wrote.
+ * @typedef {{last: Promise<unknown>, withdrawals: number}} Turns
+ * @type {WeakMap<Gateway, {[label: string]: Turns}>}
+ */
+const turns = new WeakMap();
+
+/** @type {(murmur: Gateway, label: string) => Turns} */
+function turnsOf(murmur, label) {
+  const lists = turns.get(murmur) ?? {};
+  turns.set(murmur, lists);
+  return (lists[label] ??= { last: Promise.resolve(), withdrawals: 0 });
+}
+
 /**
  * Changes the client's own list, and returns its size once that is saved.
  * @param {Gateway} murmur
@@ -25,12 +41,29 @@ const failure = (code, message) => new MurmurError({ code, message });
 export async function changeList(murmur, { label, most }, added, removed) {
   const [add, remove, list] = [checked(added), checked(removed), listOf(murmur, label, murmur.key)];
   if (add.some((key) => remove.includes(key))) throw failure("invalid", "a key is both added and taken off");
-  const all = new Set(add.length > 0 ? [...(await list.keys()), ...add] : []);
-  for (const key of remove) all.delete(key);
-  if (all.size > most) throw failure("invalid", `a list holds at most ${most} keys`);
-  const listed = await list.update(add, remove);
-  if (listed === null) throw failure("conflict", "the list has been withdrawn since this change began");
-  return { listed };
+  const queue = turnsOf(murmur, label);
+  const change = queue.last.then(async () => {
+    const all = new Set(add.length > 0 ? [...(await list.keys()), ...add] : []);
+    for (const key of remove) all.delete(key);
+    if (all.size > most) throw failure("invalid", `a list holds at most ${most} keys`);
+    const listed = await list.update(add, remove);
+    if (listed === null) throw withdrawn();
+    return { listed };
+  });
+  queue.last = Promise.allSettled([change]);
+  return change;
+}
+
+/**
+ * Empties the client's own list. It does not wait for the earlier changes, but stops them.
+ * @type {(murmur: Gateway, label: string) => Promise<void>}
+ */
+export async function withdrawList(murmur, label) {
+  const queue = turnsOf(murmur, label);
+  queue.withdrawals++;
+  const withdrawal = listOf(murmur, label, murmur.key).withdraw();
+  queue.last = Promise.allSettled([queue.last, withdrawal]);
+  return withdrawal;
 }
 
 /** @type {(keys: unknown) => string[]} */
@@ -43,14 +76,39 @@ export function checked(keys) {
 /** @type {(murmur: Gateway, label: string, author?: string) => KeySet} */
 export function listOf(murmur, label, author) {
   if (!author) throw failure("invalid", "writing needs the option keys");
+  const { withdrawals } = turnsOf(murmur, label);
   /** @type {import("./sets.mjs").Store} */
   const store = {
-    find: (labels) => recordsOf(murmur, `${labels} from:${author}`),
-    post: (draft) => seeThrough(() => murmur.publish(draft), murmur.receipt),
-    delete: (id) => seeThrough(() => murmur.delete(id), murmur.delete),
+    find: async (labels) => {
+      const read = () => recordsOf(murmur, `${labels.join(" ")} from:${author}`);
+      if (author !== murmur.key) return read();
+      for (const id of murmur.recent.pending()) await askAfter(murmur, id);
+      return murmur.recent.applyTo(labels, read);
+    },
+    post: async (draft) => {
+      if (draft.payload && turnsOf(murmur, label).withdrawals > withdrawals) throw withdrawn();
+      const { id, state } = await seeThrough(() => murmur.publish(draft), murmur.receipt);
+      // Only the entry of a pack, which has a date, may meet a tombstone that was made before it.
+      if (state !== "saved" && !draft.time) throw failure("conflict", "a write of the list has been deleted meanwhile");
+      return id;
+    },
+    delete: async (id) => {
+      await seeThrough(() => murmur.delete(id), murmur.delete);
+      murmur.recent.deleted(id);
+    },
   };
   return new KeySet(store, label);
 }
+
+/**
+ * Finds out whether a post is still pending. One whose receipt has been forgotten is not.
+ * @type {(murmur: Gateway, id: string) => Promise<unknown>}
+ */
+const askAfter = (murmur, id) =>
+  withinTheRate(() => murmur.receipt(id)).catch((error) => {
+    if (error.code !== "not_found") throw error;
+    murmur.recent.forget(id);
+  });
 
 /**
  * Reads no more than a list can have whose keys are all in two records.
@@ -72,7 +130,7 @@ async function recordsOf(murmur, query) {
 }
 
 /**
- * Makes a write, and returns its id once it is no longer pending.
+ * Makes a write, and returns its receipt once it is no longer pending.
  * @param {() => Promise<Receipt>} write
  * @param {(id: string) => Promise<Receipt>} poll
  */
@@ -83,5 +141,5 @@ async function seeThrough(write, poll) {
     await new Promise((resolve) => setTimeout(resolve, 1000));
     ({ state } = await withinTheRate(() => poll(id)));
   }
-  return id;
+  return { id, state };
 }

@@ -16,6 +16,8 @@ import {
   readProfile,
   readRecord,
 } from "./records.mjs";
+import { RecentWrites } from "./recent.mjs";
+import { isSetRecord } from "./sets.mjs";
 import { termsOf } from "./terms.mjs";
 import { fold } from "./words.mjs";
 
@@ -31,6 +33,7 @@ import { fold } from "./words.mjs";
  * @typedef {Signed & Required<ProfileDraft> & {key: string, version: number, counters: number[], merged: Signed[]}} Profile
  */
 /** @typedef {{state: "saved" | "pending" | "deleted", id: string, held?: string}} Receipt */
+/** @typedef {{own: string[], permit: string[], signed: Uint8Array, record: Record}} Offer a gateway's, to be signed */
 /** @typedef {{since?: string, until?: string, only_late?: boolean}} Span */
 /** @typedef {{limit?: number, cursor?: string}} Page */
 /** @typedef {Pick<Storage, "getItem" | "setItem">} Memory */
@@ -173,7 +176,8 @@ function forThisRun() {
  * @param {object} [options]
  * @param {string} [options.network] the id that `murmur status` shows. The default is the gateway's word.
  * @param {CryptoKeyPair} [options.keys] an Ed25519 key pair, with which to write
- * @param {Memory} [options.memory] keeps the newest version of each profile seen. The default is localStorage, if any.
+ * @param {Memory} [options.memory] keeps the newest version of each profile seen, and the latest writes to
+ *   the key's lists. The default is localStorage, if any.
  * @param {string} [options.second] another operator's gateway. Writes go through both, and are saved once both say so.
  * @returns {Promise<Gateway>}
  */
@@ -211,6 +215,8 @@ export class Gateway {
     this.network = network;
     /** The public key, in hex. */
     this.key = key;
+    /** For lists.mjs. */
+    this.recent = new RecentWrites(memory, `murmur ${network} lists of ${key}`);
   }
 
   /**
@@ -321,16 +327,23 @@ export class Gateway {
     const payload = canonical(spelled);
     const time = given ? new Date(given) : undefined;
     if (time && isNaN(Number(time))) throw invalid("the time is no date");
-    const { outcome, record } = await this.#write(
+    const { outcome, record, signed } = await this.#write(
       { post: { text, labels, payload, time } },
       kinds.post,
       (record) => {
         const post = readPost(record);
         const isTimely = Math.abs(Date.parse(post.time) - Number(time ?? Date.now())) <= (time ? 0 : clockSlackMs);
-        return !record.edit && post.text === text && carries(record, { labels, payload }) && isTimely;
+        // An epoch lets a post pass purges. Only one with a date of its own can be from before a purge, and need that.
+        const mayPass = !record.epoch || Boolean(time);
+        return !record.edit && post.text === text && carries(record, { labels, payload }) && isTimely && mayPass;
       },
     );
-    return { state: outcome.state, id: await postID(record) };
+    const post = { id: await postID(record), ...readPost(record), labels, payload, signed: base64Of(signed) };
+    if (isSetRecord(post)) {
+      this.recent.posted(post);
+      this.recent.heard(post.id, outcome.state);
+    }
+    return { state: outcome.state, id: post.id };
   };
 
   /**
@@ -342,6 +355,9 @@ export class Gateway {
       const [post, { results, partial }] = [readPost(record), await withinTheRate(() => this.post(id))];
       if (results.length === 0) {
         throw new MurmurError({ code: partial ? "unavailable" : "not_found", message: "the post cannot be found" });
+      }
+      if (post.edited && post.edited <= (results[0].edited ?? "")) {
+        throw new MurmurError({ code: "conflict", message: "the post has a later version than the gateway offers to make" });
       }
       const isTimely = Math.abs(Date.parse(post.edited ?? "") - Date.now()) <= clockSlackMs;
       return (await postID(record)) === id && post.text === text && carries(record, results[0]) && isTimely;
@@ -357,6 +373,7 @@ export class Gateway {
     const { state, held } = await this.#get(`/v1/posts/${encodeURIComponent(id)}`);
     const other = await this.#second?.receipt(id);
     const cause = held ?? other?.held;
+    this.recent.heard(id, agreed(state, other?.state));
     return { state: agreed(state, other?.state), id, ...(cause && { held: cause }) };
   };
 
@@ -433,51 +450,66 @@ export class Gateway {
    */
   async #write(write, kind, isAsAsked) {
     if (!this.#secret) throw invalid("writing needs the option keys");
-    const prepared = await this.#prepare(write);
-    const signed = bytesOf(prepared.messages[0]);
-    const record = this.#read(signed, kind);
-    if (record.author !== this.key || !(await isAsAsked(record))) {
-      throw forged("asked for a signature of something else, or this device's clock is over an hour off");
-    }
-    const own = prepared.messages.slice(0, messagesOf(write));
-    if (record.edit && !(await isRetractionOf(bytesOf(own[1] ?? ""), signed, termsOf(readPost(record).text, record.labels)))) {
-      throw forged("asked to retract something else, or needs an upgrade");
-    }
-    const outcome = await this.#submit(prepared);
     const second = this.#second;
-    if (!second) return { outcome, signed, record };
+    /** @type {(offer: Offer) => Promise<Offer>} */
+    const checked = async (offer) => {
+      const { own, signed, record } = offer;
+      if (record.author !== this.key || !(await isAsAsked(record))) {
+        throw forged("asked for a signature of something else, or this device's clock is over an hour off");
+      }
+      if (record.edit && !(await isRetractionOf(bytesOf(own[1] ?? ""), signed, termsOf(readPost(record).text, record.labels)))) {
+        throw forged("asked to retract something else, or needs an upgrade");
+      }
+      return offer;
+    };
+    const first = await checked(await this.#prepare(write, kind));
+    // Either gateway could offer a record that has already lost, so the one that beats the other's is signed.
+    const asking = second && withinTheRate(() => second.#prepare(write, kind));
+    const choosing = asking?.then((other) => (beats(other.record, first.record) ? checked(other) : first));
+    const chosen = (await choosing?.catch(() => first)) ?? first;
+    const { signed, record } = chosen;
+    const outcome = await this.#submit(chosen, first.permit);
+    if (!second || !asking) return { outcome, signed, record };
     // The same record goes to the second under its own permit, so that one honest gateway is enough to save it.
-    const { state } = await withinTheRate(async () => {
-      const permit = (await second.#prepare(write)).messages.slice(own.length);
-      return second.#submit({ ...prepared, messages: [...own, ...permit] });
-    }).catch(({ message }) => {
-      const said = `the first gateway says ${outcome.state}, and the second has failed: ${message}`;
-      throw new MurmurError({ code: "unconfirmed", message: said });
-    });
+    const { state } = await Promise.all([asking, choosing])
+      .then(([{ permit }]) => withinTheRate(() => second.#submit(chosen, permit)))
+      .catch(({ message }) => {
+        const said = `the first gateway says ${outcome.state}, and the second has failed: ${message}`;
+        throw new MurmurError({ code: "unconfirmed", message: said });
+      });
     return { outcome: { ...outcome, state: agreed(outcome.state, state) }, signed, record };
   }
 
   /**
-   * Returns a record, still to be checked, and after it this week's permit if the gateway lacks that.
+   * Returns a record, still to be checked, and this week's permit if the gateway lacks that.
    * @param {object} write
-   * @returns {Promise<{messages: string[]}>}
+   * @param {number} kind
+   * @returns {Promise<Offer>}
    */
-  async #prepare(write) {
-    const prepared = await this.#send("/v1/writes/prepare", { key: this.key, ...write });
-    const [permit, ...others] = prepared.messages.slice(messagesOf(write));
-    if (others.length > 0 || (permit !== undefined && !this.#isPermit(bytesOf(permit)))) {
+  async #prepare(write, kind) {
+    const { messages } = await this.#send("/v1/writes/prepare", { key: this.key, ...write });
+    const [own, permit] = [messages.slice(0, messagesOf(write)), messages.slice(messagesOf(write))];
+    if (permit.length > 1 || (permit.length > 0 && !this.#isPermit(bytesOf(permit[0])))) {
       throw forged("asked for something other than this week's permit, and probably needs an upgrade");
     }
-    return prepared;
+    const signed = bytesOf(own[0]);
+    return { own, permit, signed, record: this.#read(signed, kind) };
   }
 
-  /** @param {{messages: string[]}} prepared */
-  async #submit(prepared) {
+  /**
+   * Sends nothing but what is signed, since any other field would be one gateway's word to the other.
+   * @param {Offer} offer
+   * @param {string[]} permit
+   */
+  async #submit({ own, record }, permit) {
     const secret = /** @type {CryptoKey} */ (this.#secret);
     /** @type {(message: string) => Promise<string>} */
     const sign = async (message) =>
       base64Of(new Uint8Array(await crypto.subtle.sign("Ed25519", secret, bytesOf(message))));
-    return this.#send("/v1/writes", { ...prepared, signatures: await Promise.all(prepared.messages.map(sign)) });
+    const messages = [...own, ...permit];
+    const outcome = await this.#send("/v1/writes", { messages, signatures: await Promise.all(messages.map(sign)) });
+    if (outcome.post && outcome.post.id !== (await postID(record))) throw forged("gave the receipt of another post");
+    return outcome;
   }
 
   /**
@@ -623,6 +655,18 @@ export class Gateway {
     if (counters.join() !== seen.join()) this.#memory.setItem(`murmur ${this.network} ${key}`, counters.join());
     return true;
   }
+}
+
+/**
+ * Tells whether one gateway's record for a write is safer to sign than another's: it passes fewer purges, or is later.
+ * @type {(record: Record, other: Record) => boolean}
+ */
+function beats(record, other) {
+  if (record.kind === kinds.profile) return readProfile(record).version > readProfile(other).version;
+  if (record.kind !== kinds.post) return false;
+  if (!record.edit && record.epoch !== other.epoch) return Number(record.epoch) < Number(other.epoch);
+  const [date, otherDate] = [record, other].map(readPost).map(({ time, edited = time }) => edited);
+  return date > otherDate;
 }
 
 /** An edit has its retraction too. @type {(write: object) => number} */

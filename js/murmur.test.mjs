@@ -325,6 +325,48 @@ test("with a second gateway, a write that one of them drops is saved all the sam
   await assert.rejects(eve.publish({ text: "unheard" }), { code: "unconfirmed" });
 });
 
+test("a first gateway cannot have the second save a record that has already lost", async () => {
+  const eve = await connect(url, { keys: await newKeys(), second: process.env.MURMUR_SECOND_GATEWAY });
+  const replies = new Map();
+  lying(async (path, init) => {
+    if (!path.startsWith(`${url}/v1/`)) return honestFetch(path, init);
+    if (path.endsWith("/writes")) return Response.json({ state: "saved" });
+    caller++;
+    const asked = `${path} ${init?.body}`; // it answers each request as it did the first time
+    if (!replies.has(asked)) replies.set(asked, await (await honestFetch(path, init)).json());
+    return Response.json({ ...replies.get(asked), request_id: "same" });
+  });
+  const [one, two] = [await eve.publish({ text: "ferry" }), await eve.publish({ text: "ferry" })];
+  for (const text of ["ferry at two", "ferry at three", "ferry at two"]) await eve.edit(two.id, text);
+  lying(honestFetch);
+  const texts = [await ann.post(one.id), await ann.post(two.id)].map(({ results }) => results[0]?.text);
+  assert.deepEqual(texts, ["ferry", "ferry at two"]);
+});
+
+test("a lone gateway gets no signature for an outdated edit or a needless epoch, and gives no other receipt", async () => {
+  const id = await saved(bob.publish({ text: "tide" }));
+  const prepare = (/** @type {object} */ write) =>
+    honestFetch(`${url}/v1/writes/prepare`, { method: "POST", body: JSON.stringify({ key: bob.key, ...write }) });
+  const outdated = await prepare({ edit: { id, text: "ebb" } });
+  await bob.edit(id, "flood");
+  lying(async (path, init) => (path.endsWith("/prepare") ? outdated : honestFetch(path, init)));
+  await assert.rejects(bob.edit(id, "ebb"), { code: "conflict" });
+
+  lying(
+    changing(({ messages }) => {
+      const [bytes, flagsAt] = [Buffer.from(messages[0], "base64"), 56];
+      bytes[flagsAt] |= 1;
+      const parts = [bytes.subarray(0, flagsAt + 1), Uint8Array.of(0, 9), bytes.subarray(flagsAt + 1)];
+      assert.equal(readRecord(Buffer.concat(parts)).epoch, 9);
+      messages[0] = Buffer.concat(parts).toString("base64");
+    }),
+  );
+  await assert.rejects(bob.publish({ text: "tide" }), { code: "forged" });
+
+  lying(changing(({ post }) => post && (post.id = id)));
+  await assert.rejects(bob.publish({ text: "tide" }), { code: "forged" });
+});
+
 test("a lone gateway that drops a post cannot be told from one that has saved it", async () => {
   /** @type {RequestInit | undefined} */
   let kept;

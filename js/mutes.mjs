@@ -1,5 +1,5 @@
 // Reads public lists of mutes through a gateway, and changes that of the client's own key.
-import { changeList, checked, listOf, maxKeys } from "./lists.mjs";
+import { changeList, checked, listOf, maxKeys, withdrawList } from "./lists.mjs";
 
 /** @typedef {import("./murmur.mjs").Gateway} Gateway */
 
@@ -22,4 +22,4 @@ export const publishMutes = async (murmur, { muted, unmuted }) =>
  * Empties the client's list.
  * @type {(murmur: Gateway) => Promise<void>}
  */
-export const withdrawMutes = async (murmur) => listOf(murmur, label, murmur.key).withdraw();
+export const withdrawMutes = async (murmur) => withdrawList(murmur, label);

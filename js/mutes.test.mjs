@@ -24,6 +24,14 @@ test("a list is published, changed and withdrawn", async () => {
   assert.deepEqual([await mutesOf(reader, by), await count(`has:mutes from:${by}`)], [[keys[0]], 2]);
 });
 
+test("a withdrawal stops the client's earlier changes, and its later ones wait for it", async () => {
+  const hasty = await connect(url, { keys: await newKeys() });
+  const publish = (/** @type {number} */ i) => publishMutes(hasty, { muted: [keys[i]] });
+  const ends = await Promise.allSettled([publish(0), withdrawMutes(hasty), publish(1)]);
+  assert.deepEqual(ends.map(({ reason }) => reason?.code), ["conflict", undefined, undefined]);
+  assert.deepEqual(await mutesOf(reader, String(hasty.key)), [keys[1]]);
+});
+
 test("bad input is refused", async () => {
   const tooMany = Array.from({ length: 4097 }, (_, i) => String(i).padStart(64, "0"));
   for (const change of [{ muted: ["x"] }, { muted: keys[0] }, { muted: keys, unmuted: keys }, { muted: tooMany }]) {
@@ -51,6 +59,25 @@ test("a pack stands for the entries that a peer makes of it", async () => {
   const drafts = [];
   await setOf([pack], drafts).update([], ["01".padEnd(64, "0")]);
   assert.deepEqual(drafts, entries);
+});
+
+test("a listed key is posted anew, and then its old record is deleted unless that has other keys", async () => {
+  const payloadOf = (/** @type {string[]} */ some) => Buffer.from(some.join(""), "hex").toString("base64");
+  const posts = [keys.slice(0, 16), [keys[16]]].map((some, id) => ({ id, labels: ["has:mutes"], payload: payloadOf(some) }));
+  for (const [added, writes] of [
+    [[keys[16]], ["post 1", "delete 1"]],
+    [keys.slice(0, 17), ["post 16", "delete 0", "post 1", "delete 1"]],
+    [keys.slice(1, 17), ["post 1", "delete 1", ...Array(15).fill("post 1")]],
+  ]) {
+    /** @type {string[]} */
+    const made = [];
+    const store = {
+      find: async () => posts,
+      post: async ({ payload }) => String(made.push(`post ${atob(payload).length / 32}`)),
+      delete: async (id) => made.push(`delete ${id}`),
+    };
+    assert.deepEqual([await new KeySet(store, "has:mutes").update(added, []), made], [17, writes]);
+  }
 });
 
 test("a withdrawal ends a change that is under way", async () => {

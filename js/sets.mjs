@@ -5,10 +5,14 @@ import { base64Of, bytesOf, hexOf } from "./records.mjs";
 /** @typedef {{labels: string[], payload?: string, time?: Date}} Draft */
 /**
  * @typedef {object} Store one author's posts. Each write resolves once it is saved.
- * @property {(labels: string) => Promise<Post[]>} find gives all that have these labels
+ * @property {(labels: string[]) => Promise<Post[]>} find gives all that have these labels
  * @property {(draft: Draft) => Promise<string>} post gives the id
  * @property {(id: string) => Promise<unknown>} delete
  */
+
+/** @type {(post: {text: string, labels: string[]}) => boolean} */
+export const isSetRecord = ({ text, labels }) =>
+  !text && labels.length > 0 && labels.every((label) => label.startsWith("has:"));
 
 const withdrawalLabel = "has:withdrawn";
 const packSize = 16;
@@ -37,6 +41,21 @@ function current(posts) {
   return posts.filter((post) => epochOf(post) >= epoch);
 }
 
+/** @type {(some: string[], keys: Set<string>) => boolean} */
+const isWithin = (some, keys) => some.every((key) => keys.has(key));
+
+/**
+ * Divides keys among records. None goes in a second pack that stays, so renewals leave each in at most two records.
+ * @type {(keys: Set<string>, records: string[][]) => string[][]}
+ */
+function grouped(keys, records) {
+  const packed = new Set(records.filter((listed) => !isWithin(listed, keys)).flat());
+  const loose = [...keys].filter((key) => !packed.has(key));
+  const groups = [];
+  while (loose.length >= packSize) groups.push(loose.splice(0, packSize));
+  return [...groups, ...[...loose, ...[...keys].filter((key) => packed.has(key))].map((key) => [key])];
+}
+
 export class KeySet {
   #store;
   #label;
@@ -56,6 +75,7 @@ export class KeySet {
   }
 
   /**
+   * Posts every key that it adds, since another device's delete of its present records may be pending.
    * Returns the number of members afterwards, or null if the set has been withdrawn meanwhile.
    * @param {string[]} add
    * @param {string[]} remove
@@ -66,19 +86,28 @@ export class KeySet {
     const members = new Set(live.flatMap(keysOf));
     const isWithdrawn = async () => currentEpoch(await this.#read(withdrawalLabel)) > epoch;
     const unwanted = live.filter((post) => keysOf(post).some((key) => remove.includes(key)));
+    /** @type {Map<string, string[]>} the keys of the records that renewals may replace, by id */
+    const old = new Map(live.filter((post) => !unwanted.includes(post) && post.payload).map((post) => [post.id, keysOf(post)]));
     const entries = new Set(unwanted.filter((post) => keysOf(post).length === 1).map(({ id }) => id));
     for (const pack of unwanted.filter((post) => keysOf(post).length > 1)) {
       for (const key of keysOf(pack)) {
         const id = await this.#unpack(pack, key, live);
         if (remove.includes(key)) entries.add(id);
+        else old.set(id, [key]);
         if (await isWithdrawn()) return this.#deleteVoid().then(() => null);
       }
       await this.#store.delete(pack.id);
     }
     for (const id of entries) await this.#store.delete(id);
-    for (const rest = [...new Set(add)].filter((key) => !members.has(key)); rest.length > 0; ) {
-      await this.#store.post(this.#draft(epoch, rest.splice(0, rest.length >= packSize ? packSize : 1)));
+    const renewed = new Set();
+    for (const keys of grouped(new Set(add), [...old.values()])) {
+      await this.#store.post(this.#draft(epoch, keys));
       if (await isWithdrawn()) return this.#deleteVoid().then(() => null);
+      for (const key of keys) renewed.add(key);
+      for (const [id] of [...old].filter(([, listed]) => isWithin(listed, renewed))) {
+        await this.#store.delete(id);
+        old.delete(id);
+      }
     }
     if (live.length < posts.length) await this.#deleteVoid();
     return [...new Set([...members, ...add])].filter((key) => !remove.includes(key)).length;
@@ -91,9 +120,9 @@ export class KeySet {
     await this.#deleteVoid(epoch);
   }
 
-  async #read(narrower = "") {
-    const posts = await this.#store.find(`${this.#label} ${narrower}`);
-    return posts.filter(({ text, labels }) => !text && labels.every((label) => label.startsWith("has:")));
+  /** @param {string[]} narrower */
+  async #read(...narrower) {
+    return (await this.#store.find([this.#label, ...narrower])).filter(isSetRecord);
   }
 
   /** @param {number} [saved] the epoch of a withdrawal that a search need not show yet */
