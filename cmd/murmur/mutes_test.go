@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -54,6 +55,35 @@ func TestAUsernameStandsForAKeyOnlyIfNobodyElseHasIt(t *testing.T) {
 	second := named("gnat3", "gnat")
 	here.run(2, second, "mute", "@gnat", "--as", "namer")
 	here.run(0, "No key is muted", "mute", "--as", "namer")
+}
+
+func TestAUsernameTakesOffAListOnlySomebodyWhoIsOnIt(t *testing.T) {
+	peers := sharedPeers(t)
+	there, here := newUser(t, peers[1].Dir), newUser(t, peers[2].Dir)
+	here.run(0, "", "identity", "create", "lister")
+	listed := runJSON[api.Identity](there, "identity", "create", "moth1").Key
+	stranger := runJSON[api.Identity](there, "identity", "create", "moth2").Key
+	there.run(0, "saved", "profile", "--as", "moth2", "--username", "moth")
+	for _, verb := range []string{"follow", "mute"} {
+		here.run(0, "", verb, listed, "--as", "lister")
+		here.run(1, stranger, "un"+verb, "@moth", "--as", "lister")
+	}
+	there.run(0, "saved", "profile", "--as", "moth1", "--username", "moth")
+	for verb, none := range map[string]string{"follow": "Nobody is followed", "mute": "No key is muted"} {
+		here.run(0, "", "un"+verb, "@moth", "--as", "lister")
+		here.run(0, none, verb, "--as", "lister")
+	}
+}
+
+func TestAListOfMutesIsNotChangedAsAKeyWhoseSecretIsElsewhere(t *testing.T) {
+	peers := sharedPeers(t)
+	there, here := newUser(t, peers[1].Dir), newUser(t, peers[2].Dir)
+	key := runJSON[api.Identity](there, "identity", "create", "absent").Key
+	here.run(0, "muted", "mute", strings.Repeat("ab", 32), "--as", key)
+	for _, verb := range []string{"publish", "withdraw"} {
+		here.run(1, "--key", "mute-list", verb, "--as", key)
+	}
+	there.run(0, "saved", "mute-list", "withdraw", "--as", key)
 }
 
 func TestTheJavaScriptModuleChangesAListOfMutes(t *testing.T) {

@@ -30,7 +30,7 @@ Without KEY, list the followed keys. 'murmur search from:following' finds their 
 
 func unfollowCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "unfollow KEY", Short: "Stop following somebody", Args: cobra.ExactArgs(1)}
-	return asMuter(cmd, func(ctx context.Context, m muter, args []string) error {
+	return takingOff(cmd, muter.followedKeys, func(ctx context.Context, m muter, args []string) error {
 		return m.setFollowed(ctx, args[0], false)
 	})
 }

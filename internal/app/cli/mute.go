@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/text"
 )
 
@@ -20,12 +22,17 @@ type muter struct {
 	as string
 }
 
-func asMuter(cmd *cobra.Command, run func(ctx context.Context, m muter, args []string) error) *cobra.Command {
+type muterRun = func(ctx context.Context, m muter, args []string) error
+
+func asMuter(cmd *cobra.Command, run muterRun) *cobra.Command { return takingOff(cmd, nil, run) }
+
+// takingOff is asMuter for a command that takes its KEY off a list.
+func takingOff(cmd *cobra.Command, list lister, run muterRun) *cobra.Command {
 	as := asFlag(cmd)
 	return withAuthor(cmd, func(ctx context.Context, s *session, me api.Peer, args []string) error {
 		m := muter{s, me, *as}
 		if len(args) > 0 {
-			key, err := m.keyNamed(ctx, args[0])
+			key, err := m.keyNamed(ctx, args[0], list)
 			if err != nil {
 				return err
 			}
@@ -54,7 +61,9 @@ Without KEY, list the muted keys.`,
 
 func unmuteCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "unmute KEY", Short: "Show a muted key again", Args: cobra.ExactArgs(1)}
-	return asMuter(cmd, func(ctx context.Context, m muter, args []string) error { return m.setMuted(ctx, args[0], false) })
+	return takingOff(cmd, muter.hiddenKeys, func(ctx context.Context, m muter, args []string) error {
+		return m.setMuted(ctx, args[0], false)
+	})
 }
 
 func muteListCommand() *cobra.Command {
@@ -66,15 +75,15 @@ func muteListCommand() *cobra.Command {
 		return asMuter(&cobra.Command{Use: use, Short: short, Args: cobra.NoArgs},
 			func(ctx context.Context, m muter, _ []string) error { return m.publish(ctx, public) })
 	}
-	following := func(use, short string, follow bool) *cobra.Command {
-		return asMuter(&cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)},
-			func(ctx context.Context, m muter, args []string) error { return m.follow(ctx, args[0], follow) })
+	following := func(use, short string, off lister) *cobra.Command {
+		return takingOff(&cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}, off,
+			func(ctx context.Context, m muter, args []string) error { return m.follow(ctx, args[0], off == nil) })
 	}
 	cmd.AddCommand(
 		publishing("publish", "Put the keys that you have muted by now on your public list", true),
 		publishing("withdraw", "Delete your public list, and keep your mutes", false),
-		following("follow KEY", "Hide those on KEY's list, now and as it changes", true),
-		following("unfollow KEY", "Stop following KEY's list", false))
+		following("follow KEY", "Hide those on KEY's list, now and as it changes", nil),
+		following("unfollow KEY", "Stop following KEY's list", muter.publisherKeys))
 	return cmd
 }
 
@@ -124,6 +133,9 @@ func (m muter) follow(ctx context.Context, key string, follow bool) error {
 }
 
 func (m muter) publish(ctx context.Context, public bool) error {
+	if err := m.checkCanSign(ctx); err != nil { // first, since to begin stops the change of the app that can
+		return err
+	}
 	change, err := m.me.BeginMuteListChange(ctx, m.as, public)
 	if err != nil {
 		return err
@@ -145,6 +157,20 @@ func (m muter) publish(ctx context.Context, public bool) error {
 			fmt.Fprintf(m.notes, "Others follow it with 'murmur mute-list follow %s'.\n", text.Printable(receipt.Key))
 		}
 	})
+}
+
+// checkCanSign refuses a key that may have mutes on the peer, but has no secret there.
+func (m muter) checkCanSign(ctx context.Context) error {
+	key, err := posting.ParseKey(m.as)
+	if err != nil {
+		return nil //nolint:nilerr // it is a name, which the peer looks up
+	}
+	identities, err := m.me.Identities(ctx)
+	isIt := func(i api.Identity) bool { return i.Name == m.as || i.Key == key.String() }
+	if err == nil && !slices.ContainsFunc(identities, isIt) {
+		return api.Errorf(api.ErrNotFound, "this peer lacks the secret of that key, so give it with --key FILE")
+	}
+	return err
 }
 
 // withinRate repeats a change of a list for as long as the identity's rate refuses it.

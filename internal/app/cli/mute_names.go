@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -9,14 +10,38 @@ import (
 	"github.com/murmur-search/murmur/internal/data/text"
 )
 
+// lister gives the keys of one of an identity's lists.
+type lister func(muter, context.Context) ([]string, error)
+
+func (m muter) followedKeys(ctx context.Context) ([]string, error) {
+	follows, err := m.me.Follows(ctx, m.as)
+	return follows.Keys, err
+}
+
+func (m muter) hiddenKeys(ctx context.Context) ([]string, error) {
+	mutes, err := m.me.Mutes(ctx, m.as)
+	for _, list := range mutes.Follows {
+		mutes.Keys = append(mutes.Keys, list.Keys...)
+	}
+	return mutes.Keys, err
+}
+
+func (m muter) publisherKeys(ctx context.Context) (keys []string, err error) {
+	mutes, err := m.me.Mutes(ctx, m.as)
+	for _, list := range mutes.Follows {
+		keys = append(keys, list.Key)
+	}
+	return keys, err
+}
+
 // keyNamed returns the key that @NAME or the id of a post stands for, and any other argument as it is.
-// A fingerprint will not do, since nothing leads from that to its key.
-func (m muter) keyNamed(ctx context.Context, arg string) (string, error) {
+// A fingerprint will not do, since nothing leads from that to its key. If there is a list, @NAME is somebody on it.
+func (m muter) keyNamed(ctx context.Context, arg string, list lister) (string, error) {
 	switch _, err := posting.ParseID(arg); {
 	case arg == "":
 		return "", api.Errorf(api.ErrInvalid, "KEY is empty")
 	case strings.HasPrefix(arg, "@"):
-		return m.onlyBearer(ctx, arg[1:])
+		return m.onlyBearer(ctx, arg[1:], list)
 	case err == nil:
 		return m.authorOf(ctx, arg)
 	}
@@ -36,17 +61,23 @@ func (m muter) authorOf(ctx context.Context, id string) (string, error) {
 }
 
 // onlyBearer reads one page, since exact usernames come first.
-func (m muter) onlyBearer(ctx context.Context, username string) (string, error) {
+func (m muter) onlyBearer(ctx context.Context, username string, list lister) (string, error) {
 	name, err := text.FoldUsername(username)
 	if err != nil {
 		return "", api.Errorf(api.ErrInvalid, "%w", err)
 	}
-	answer, err := m.me.People(ctx, api.Request{Query: username, Unmuted: true})
+	answer, err := m.me.People(ctx, api.Request{Query: username, As: m.as, Unmuted: true})
 	var keys []string
 	for _, profile := range answer.Results {
 		if other, _ := text.FoldUsername(profile.Username); other == name { // one that does not fold is another
 			keys = append(keys, text.Printable(profile.Key))
 		}
+	}
+	bearers := slices.Clone(keys)
+	if err == nil && list != nil {
+		var listed []string
+		listed, err = list(m, ctx)
+		keys = slices.DeleteFunc(keys, func(key string) bool { return !slices.Contains(listed, key) })
 	}
 	switch shown := "@" + text.Printable(username); {
 	case err != nil:
@@ -56,6 +87,10 @@ func (m muter) onlyBearer(ctx context.Context, username string) (string, error) 
 			shown, strings.Join(keys, "\n"))
 	case answer.Partial:
 		return "", api.Errorf(api.ErrUnavailable, "too few replicas answer to tell who is called %s; try again", shown)
+	case len(keys) == 0 && len(bearers) > 0:
+		return "", api.Errorf(api.ErrNotFound,
+			"nobody on your list is called %s now, so nothing has changed. Give a key. These have that name:\n%s",
+			shown, strings.Join(bearers, "\n"))
 	case len(keys) == 0:
 		return "", api.Errorf(api.ErrNotFound, "nobody is called %s", shown)
 	}
