@@ -26,7 +26,8 @@ func (s *State) amend(c *Census, now Time) {
 // would pass for news, and cost this peer its level.
 func (s *State) settleEntering(st *seat, c *Census, now Time) {
 	behind := func(v *voter) bool { return v.Member == st.Member && v.enrolled() && v.Level == CutOff }
-	if st.struck && st.counts || (s.level == Whole || st.struck) && c.others(behind) == 0 && c.bears(st.Member, (*voter).seat) {
+	mayEnter := (s.level == Whole || st.struck) && c.others(behind) == 0
+	if st.struck && st.counts || mayEnter && c.bears(st.Member, (*voter).seat) {
 		s.enter(st, now)
 	}
 }
@@ -66,23 +67,29 @@ func (s *State) giveUp(st *seat, now Time) {
 // strikeEvicted strikes no more at a time than leaves a Whole share with a vote to spare, or the shares would not
 // overlap. Nor may two sides that had evicted each other both strike the other when they meet.
 func (s *State) strikeEvicted(c, amended *Census, now Time) {
-	total, kept := 0, 0
-	for i := range s.seats {
-		st := &s.seats[i]
-		total, kept = total+btoi(st.counts), kept+btoi(st.counts && st.live && !st.struck)
-	}
+	total, kept := s.kept()
 	mayStrike := s.Borrows() || sparesBy(c.share(), kept, total) || kept == s.live() && s.tableIsEveryone(c)
 	// After a mass loss a drop takes the strikes of nearly all who are left, and of those with unlucky samples too.
 	strikes := s.level == Whole || c.large && mayStrike && !s.Borrows()
 	for i := range s.seats {
 		st := &s.seats[i]
-		if st.listed && !st.live && (strikes && (mayStrike || !st.counts) && amended.bears(st.Member, (*voter).strike) || st.longGone(now)) {
+		isDue := strikes && (mayStrike || !st.counts)
+		if st.listed && !st.live && (isDue && amended.bears(st.Member, (*voter).strike) || st.longGone(now)) {
 			s.strike(st)
 		}
 	}
 	if s.level == Whole && !mayStrike && c.count((*voter).standsBy) > 0 {
 		s.strikeSome(c)
 	}
+}
+
+// kept counts the baseline's members, and those of them that are in the table and not struck.
+func (b *baseline) kept() (total, kept int) {
+	for i := range b.seats {
+		st := &b.seats[i]
+		total, kept = total+btoi(st.counts), kept+btoi(st.counts && st.live && !st.struck)
+	}
+	return total, kept
 }
 
 // strikeSome lets a baseline follow any number of resignations, as if they had come one after another. Each peer

@@ -2,10 +2,12 @@ package standing
 
 import "slices"
 
-// A Whole peer puts off a change of its baseline that would cost it that level on the very same votes. Only a Whole peer can
-// drop the silent, or lend a returner the level on which it enrols, so nothing would mend it afterwards. To wait is always safe.
+// A Whole peer puts off a change of its baseline that would cost it that level on the very same votes. Only a Whole
+// peer can drop the silent, or lend a returner the level on which it enrols, so nothing would mend it afterwards. To
+// wait is always safe.
 
-// bears makes a change to one voter, unless the census would then no longer be Whole. change says whether it may matter.
+// bears makes a change to one voter, unless the census would then no longer be Whole. change says whether it may
+// matter.
 func (c *Census) bears(m Member, change func(*voter) (matters bool)) bool {
 	i := slices.IndexFunc(c.voters[:c.asked], func(v voter) bool { return v.Member == m })
 	if i < 0 || c.borrows {

@@ -171,7 +171,8 @@ func TestASleeperThatReturnsIsNotComparedByItsFellows(t *testing.T) {
 			}),
 			on(wire.CompareMethod, func(c compareCall) (reconcile.Reply, error) {
 				from, to := append(c.request.From, make([]byte, 8)...), append(c.request.To, bytes.Repeat([]byte{0xff}, 8)...)
-				if woken.Load() && isFellow(c.from.ID) && binary.BigEndian.Uint64(from) <= uint64(at) && uint64(at) <= binary.BigEndian.Uint64(to) {
+				here := binary.BigEndian.Uint64(from) <= uint64(at) && uint64(at) <= binary.BigEndian.Uint64(to)
+				if woken.Load() && isFellow(c.from.ID) && here {
 					w.Error("a fellow compares with the sleeper")
 				}
 				return c.honest()
@@ -198,7 +199,8 @@ func TestASleeperThatReturnsIsNotComparedByItsFellows(t *testing.T) {
 		w.writer.host.SetState(simnet.Asleep)
 		sleeper.host.SetState(simnet.Asleep)
 		time.Sleep(time.Minute)
-		if own, fellow := len(w.entries(sleeper, wordShard())), len(w.entries(fellows[0], wordShard())); own != 11 || fellow != 10 {
+		own, fellow := len(w.entries(sleeper, wordShard())), len(w.entries(fellows[0], wordShard()))
+		if own != 11 || fellow != 10 {
 			w.Fatalf("the sleeper holds %d posts, and a fellow %d", own, fellow)
 		}
 		deaf.Store(false)

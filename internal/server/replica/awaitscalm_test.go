@@ -26,7 +26,8 @@ func TestAReturnerStopsWaitingOnlyForAStuckSetThatAQuorumProposes(t *testing.T) 
 	} {
 		l := &leasing{Replica: &Replica{partners: map[peerid.ID]*partner{}}}
 		for i := range ring.Replicas {
-			l.partners[peerid.ID{byte(i)}] = &partner{answers: answers{answer: answer{stretches: []wire.Stretch{{Span: c.proposed, Proposed: i < c.proposers}}}}}
+			said := answer{stretches: []wire.Stretch{{Span: c.proposed, Proposed: i < c.proposers}}}
+			l.partners[peerid.ID{byte(i)}] = &partner{answers: answers{answer: said}}
 			l.partners[peerid.ID{byte(i)}].member = true
 		}
 		if got := l.isMissed(&table{stretches: []stretch{c.own}}, 0); got != c.joins {

@@ -32,7 +32,8 @@ func (l *changelog) arrearsIn(polled *wire.Polled, arc ring.Arc, asked time.Dura
 	return a
 }
 
-// earliest returns the date of the first poll that has listed an entry in a span which is still not in the log, or never.
+// earliest returns the date of the first poll that has listed an entry in a span which is still not in the log, or
+// never.
 func (a arrears) earliest(s span, log *changelog) time.Duration {
 	since := never
 	for i := range a {

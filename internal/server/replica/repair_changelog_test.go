@@ -111,7 +111,8 @@ func TestAPollListsWhatTheStoreShowsWithoutWaitingForTheDisk(t *testing.T) {
 		if polled := pollLog(t, l, cursor, ring.Arc{}); !slices.Equal(polled.Changes, []uint64{1, 2}) {
 			t.Errorf("got %+v", polled)
 		}
-		if unknown := l.arrearsIn(&wire.Polled{Changes: []uint64{1, 2}}, ring.Arc{}, 0).tags(); !slices.Equal(unknown, []uint64{2}) {
+		unknown := l.arrearsIn(&wire.Polled{Changes: []uint64{1, 2}}, ring.Arc{}, 0).tags()
+		if !slices.Equal(unknown, []uint64{2}) {
 			t.Errorf("we would fetch %v, want only the entry whose sync failed", unknown)
 		}
 	})

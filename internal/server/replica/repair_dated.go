@@ -51,7 +51,8 @@ func (list datedSpans) plus(added dated) datedSpans {
 func (list datedSpans) split(by spans) (within, rest datedSpans) {
 	for _, d := range list {
 		outside := spans{d.span}.minus(by...)
-		within, rest = append(within, spans{d.span}.minus(outside...).since(d.since)...), append(rest, outside.since(d.since)...)
+		within = append(within, spans{d.span}.minus(outside...).since(d.since)...)
+		rest = append(rest, outside.since(d.since)...)
 	}
 	return within, rest
 }

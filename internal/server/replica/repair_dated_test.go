@@ -43,7 +43,8 @@ func TestASourceKeepsTheFirstUncomparedPollOfEachPosition(t *testing.T) {
 			case in:
 				lacking[at], comparing[at] = never, lacking[at]
 			}
-			if here := (span{Lo: at, Hi: at}); p.lacking.earliest(here) != lacking[at] || p.comparing.earliest(here) != comparing[at] {
+			here := span{Lo: at, Hi: at}
+			if p.lacking.earliest(here) != lacking[at] || p.comparing.earliest(here) != comparing[at] {
 				t.Fatalf("step %d, position %d: lacking %v, comparing %v", step, at, p.lacking, p.comparing)
 			}
 		}

@@ -130,7 +130,8 @@ func (r *repairer) help(ctx context.Context, p *source) bool {
 	peer := p.peer()
 	r.mu.Lock()
 	i := slices.IndexFunc(r.pieces, func(c *piece) bool {
-		return len(c.waiting) > 1 && p.failures == 0 && !p.lying() && p.lacking.earliest(c.span) != never && !slices.Contains(c.useless, p)
+		return len(c.waiting) > 1 && p.failures == 0 && !p.lying() &&
+			p.lacking.earliest(c.span) != never && !slices.Contains(c.useless, p)
 	})
 	if i < 0 {
 		r.mu.Unlock()

@@ -71,7 +71,8 @@ func (l *leasing) isMissed(t *table, now time.Duration) bool {
 func (l *leasing) goesOnWithoutUs(s *stretch, now time.Duration) bool {
 	return !s.Named.Has(l.self) && quorum.Count(s.Named.Replicas(), func(replica peerid.Peer) bool {
 		p := l.partners[replica.ID]
-		return p == nil || (p.silent == 0 || now-p.replied < ageing) && (!l.fetchedAnswer(p, s.span).isFresh(now) || p.leasedOn(s.span))
+		return p == nil || (p.silent == 0 || now-p.replied < ageing) &&
+			(!l.fetchedAnswer(p, s.span).isFresh(now) || p.leasedOn(s.span))
 	}) >= ring.Quorum
 }
 

@@ -131,10 +131,13 @@ In the last row three replicas had leases at every sample, 5 s apart, on all see
 - Bookmarks that turned the partner's one cursor back. The busy stretch then waited 20 s for the log of a stretch beside it, which is the very fault.
 - Bookmarks only for partners that were dropped. A sleeper that wakes is first polled for its vote alone, which lost its place.
 - Pulling a sleeper's backlog like new posts, and holding comparisons back while a backlog is pulled. Neither changed anything.
+- Not polling back at once when a partner that had refused polls us. That saved polls, but leases then came a beat late after a stall, which a test caught.
 
 The last three rows also logged recent first copies by their tags. We left that out, since the test passes without it.
 
-**Cost.** Two bytes for each tag in a poll. A sleeper stays out for as long as its range has no upload to spare, and standbys fall behind while two replicas catch up.
+**In a storm** of 400 peers at ten times the load, in virtual time, one run each on one seed: both kept the promises. Flagged answers were 113 of 13,784, and 134 before. Posts had a p95 of 21 s in both. No range was stuck in either, so this says little of the large runs.
+
+**Cost.** Two bytes for each tag in a poll, which made polls 13% larger in that storm. A sleeper stays out for as long as its range has no upload to spare, and standbys fall behind while two replicas catch up.
 
 **Tests.** `TestOneUnfetchedPostLeavesAReplicaItsLeasesOnQuietRanges`, `TestAReplicaGetsLeasesWhileItIsAlwaysComparing`, `TestASleeperThatReturnsIsNotComparedByItsFellows` and `TestABusyRangeGoesOnSavingAfterThreeNaps`.
 
