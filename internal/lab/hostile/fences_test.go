@@ -179,3 +179,23 @@ func TestAFenceOutlastsRestartsInTurn(t *testing.T) {
 		w.saveWithin(due)
 	})
 }
+
+// Nobody is left whose word counts for another, since each may have started from an old disk.
+func TestKnownBugARestartOfAllEndsARangesFences(t *testing.T) {
+	inShrunkenNetwork(t, 24, func(w *world, near []*device) {
+		w.start()
+		w.publish(1)
+		time.Sleep(2 * due)
+		for _, d := range near[:5] {
+			d.host.Unplug()
+		}
+		w.saveWithin(fencedWithin)
+		for _, d := range near[5:] {
+			w.restart(d)
+		}
+		knownbug.Always(w.T, func() error {
+			_, err := w.trySaveWithin(fencedWithin)
+			return err
+		})
+	})
+}
