@@ -26,3 +26,15 @@ func TestKnownBugALossThatMostPeersAcceptStaysFlagged(t *testing.T) {
 		expectGap(c, others[7], beacons, api.GapAccepted, lost)
 	})
 }
+
+func TestKnownBugAGapIsDatedTooEarlyWhileMostClocksAreSlow(t *testing.T) {
+	OverDays(t, 10, 0, func(t *testing.T, c *Calendar) {
+		left, since, _ := loseAPostAndBootSlow(c)
+		knownbug.Always(t, func() error {
+			if answer := Must(left[4].Search(c.Ctx, since)); answer.Partial || len(answer.Results) > 0 {
+				return nil
+			}
+			return errors.New("a whole answer lacks a post that is newer than the survivors' clocks")
+		})
+	})
+}

@@ -106,25 +106,31 @@ func TestALossThatIsFoundLeavesAnEarlierDoubt(t *testing.T) {
 	})
 }
 
-// Machines with no battery clock boot at the time that they last noted, until a time server sets them.
+// slowAtBoot is how far behind machines with no battery clock start, until a time server sets them.
+const slowAtBoot = 20 * time.Minute
+
+// loseAPostAndBootSlow cuts everybody's power. It returns the survivors, and a search that only the lost post matches.
+func loseAPostAndBootSlow(c *Calendar) (left []*Peer, since api.Request, lost api.Receipt) {
+	c.RunFor(time.Hour)
+	ranked, phone := c.RankedAt("beacon"), c.Phone()
+	c.Tune = c.SetClock
+	c.RestartWith([]*Peer{phone}, Due, ClientOnly)
+	c.Save(phone, api.Draft{Text: "hello", Time: time.Now()})
+	heal := c.Part(append([]*Peer{phone}, ranked[:3]...), ranked[3:])
+	lost = c.Save(phone, api.Draft{Text: "beacon"})
+	c.KillAll(c.Peers)
+	heal()
+	c.SuspendFor(-slowAtBoot)
+	c.RestartWith(ranked[3:], 0, nil)
+	time.Sleep(75 * time.Second)
+	return ranked[3:], api.Request{Query: "beacon since:" + lost.Time.Add(-time.Minute).Format(time.RFC3339)}, lost
+}
+
 func TestAGapThatSlowClocksHaveDatedMovesOnWithThem(t *testing.T) {
 	OverDays(t, 10, 0, func(_ *testing.T, c *Calendar) {
-		const slow = 20 * time.Minute
-		c.RunFor(time.Hour)
-		ranked, phone := c.RankedAt("beacon"), c.Phone()
-		c.Tune = c.SetClock
-		c.RestartWith([]*Peer{phone}, Due, ClientOnly)
-		c.Save(phone, api.Draft{Text: "hello", Time: time.Now()})
-		heal := c.Part(append([]*Peer{phone}, ranked[:3]...), ranked[3:])
-		lost := c.Save(phone, api.Draft{Text: "beacon"})
-		c.KillAll(c.Peers)
-		heal()
-		c.SuspendFor(-slow)
-		c.RestartWith(ranked[3:], 0, nil)
-		time.Sleep(75 * time.Second)
-		c.SuspendFor(slow)
+		left, since, lost := loseAPostAndBootSlow(c)
+		c.SuspendFor(slowAtBoot)
 		time.Sleep(time.Minute)
-		since := api.Request{Query: "beacon since:" + lost.Time.Add(-time.Minute).Format(time.RFC3339)}
-		expectGap(c, ranked[7], since, api.GapUnreachable, lost)
+		expectGap(c, left[4], since, api.GapUnreachable, lost)
 	})
 }
