@@ -10,7 +10,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/peerid"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/net/upload"
 	"github.com/murmur-search/murmur/internal/node"
@@ -82,12 +81,9 @@ func TestSlowDisksSetOffNoStormOfAppeals(t *testing.T) {
 	}
 }
 
-// A lease counts from the start of a poll, and is granted only once what that brings has been synced.
-func TestKnownBugDisksThatAllSyncSlowlyFlagAnswers(t *testing.T) {
-	knownbug.Always(t, func() error {
-		if flagged := postOnSlowDisks(t, slowMembers, 3*time.Second).flagged.Load(); flagged > 0 {
-			return fmt.Errorf("%d of %d answers are flagged", flagged, slowPosts)
-		}
-		return nil
-	})
+// Polls go on while what they have listed is being synced.
+func TestDisksThatAllSyncSlowlyFlagNoAnswer(t *testing.T) {
+	if flagged := postOnSlowDisks(t, slowMembers, 3*time.Second).flagged.Load(); flagged > 0 {
+		t.Errorf("%d of %d answers are flagged", flagged, slowPosts)
+	}
 }

@@ -47,3 +47,5 @@ Polling again before that sync has ended would move the bound only from 1.9 to 2
 With syncs that vary around a median of 1.2 s, 40% of answers were flagged and 93 of the 227 posts saved.
 
 **Test.** `TestSlowDisksSetOffNoStormOfAppeals`. Its three cases had 4,124, 21,810 and 34,349 summonses for 160 posts, and now have 111, 144 and none.
+
+That test stopped flagging, probably since [polls no longer wait for their fetches](../load/busy-range-loses-every-lease.md#a-date-for-each-stretch). It flags nothing with syncs of 3 s on six seeds, of 4 s on two and of 6 s on three. It is now `TestDisksThatAllSyncSlowlyFlagNoAnswer`.
