@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"maps"
-	"net/http"
 	"slices"
 	"time"
 
@@ -29,15 +28,35 @@ const (
 type backlog struct {
 	// turn is held during a count, and guards what follows.
 	turn *semaphore.Weighted
-	// keys are those by which the caller may have pending writes.
-	keys map[string]bool
-	// unanswered are the admitted writes that may not be in the outbox yet.
-	unanswered map[*write]bool
+	// writes are those that it has sent and that may be pending. They are its own work, whoever has signed them.
+	writes map[*write]bool
 }
 
 type write struct {
 	*posting.Record
 	requestID string
+	// answered says that it is in the outbox, if it is pending.
+	answered bool
+}
+
+// listing names an entry among the pending writes. A post and its delete have one id, and a purge goes by its key.
+type listing struct {
+	id      string
+	deletes bool
+}
+
+func (w *write) listing() listing {
+	if w.deletes() && w.ID.IsCutoff() {
+		return listing{w.Author.String(), true}
+	}
+	return listing{publish.PendingID(w.Record), w.deletes()}
+}
+
+func listingOf(w api.PendingWrite) listing {
+	if w.Kind == api.PurgeWrite {
+		return listing{w.Key, true}
+	}
+	return listing{w.ID, w.Kind == api.DeleteWrite}
 }
 
 func (w *write) deletes() bool { return w.Kind == posting.Tombstone }
@@ -57,15 +76,7 @@ func newBacklogs(peer Peer) backlogs {
 	return backlogs{peer, byCaller}
 }
 
-type callerKey struct{}
-
-func withCaller(proxies Proxies, next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, proxies.callerOf(r))))
-	})
-}
-
-// admit lets the caller make one write, after which done is called. Deletes have a share of their own,
+// admit lets the caller make one write, after which done is called. Deletes and purges share their own,
 // so that a caller can always take back the posts that fill theirs.
 // A repeat is never refused, since its caller would conclude that the write is not made.
 func (b backlogs) admit(ctx context.Context, record *posting.Record, requestID string) (done func(), err error) {
@@ -74,7 +85,7 @@ func (b backlogs) admit(ctx context.Context, record *posting.Record, requestID s
 		w.requestID = requestID
 	}
 	who, _ := ctx.Value(callerKey{}).(caller)
-	own := &backlog{turn: semaphore.NewWeighted(1), unanswered: map[*write]bool{}}
+	own := &backlog{turn: semaphore.NewWeighted(1), writes: map[*write]bool{}}
 	if known, ok, _ := b.byCaller.PeekOrAdd(who, own); ok {
 		own = known
 	}
@@ -86,47 +97,54 @@ func (b backlogs) admit(ctx context.Context, record *posting.Record, requestID s
 	if err != nil {
 		return nil, err
 	}
-	full := own.recount(pending, w.deletes()) >= maxPendingTerms
+	full := own.recount(pending, w.deletes(), b.peer.Weight) >= maxPendingTerms
 	if full && !own.isAnswering(w) && !b.peer.HasTaken(record, w.requestID) {
 		return nil, tooMany("unsaved writes", backlogRetryIn)
 	}
-	own.unanswered[w], own.keys[w.Author.String()] = true, true
+	own.writes[w] = true
 	return func() {
 		_ = own.turn.Acquire(context.WithoutCancel(ctx), 1) // which cannot fail
 		defer own.turn.Release(1)
-		delete(own.unanswered, w)
+		w.answered = true
 	}, nil
 }
 
 func (b *backlog) isAnswering(w *write) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Keys(b.unanswered)), w.repeats)
+	return slices.ContainsFunc(slices.Collect(maps.Keys(b.writes)), func(other *write) bool {
+		return !other.answered && w.repeats(other)
+	})
 }
 
-// recount forgets the keys that have nothing pending, and returns the terms of the caller's deletes, or of the rest.
-func (b *backlog) recount(pending []api.PendingWrite, deletes bool) (terms int) {
-	writing, counted := map[string]bool{}, map[string]bool{}
-	count := func(id string, isDelete bool, words string, labels []string) {
-		if isDelete == deletes && !counted[id] {
-			counted[id] = true
-			terms += max(leastTerms, len(text.Terms(words))+len(labels))
-		}
-	}
+// recount forgets the writes that have ended, and returns the terms of the caller's deletes and purges, or of the rest.
+func (b *backlog) recount(pending []api.PendingWrite, deletes bool, weigh func(*posting.Record) int) (terms int) {
+	listed, sent := map[listing]bool{}, map[listing]*posting.Record{}
 	for _, w := range pending {
-		if !b.keys[w.Key] {
+		listed[listingOf(w)] = true
+	}
+	for w := range b.writes {
+		name := w.listing()
+		if w.answered && (!listed[name] || sent[name] != nil) { // one stands for its repeats
+			delete(b.writes, w)
 			continue
 		}
-		// An overruled write takes no upload, and gives up its place when another needs it, if it can.
-		switch writing[w.Key] = true; {
-		case !isOverruled(w):
-			count(w.ID, w.Kind == api.DeleteWrite, w.Text, w.Labels)
-		case !w.Cancellable:
-			count(w.ID, w.Kind == api.DeleteWrite, "", nil)
+		if sent[name] == nil && !listed[name] && name.deletes == deletes {
+			terms += max(leastTerms, weigh(w.Record))
+		}
+		sent[name] = w.Record
+	}
+	for _, w := range pending {
+		name := listingOf(w)
+		record, isPurging := sent[name], deletes && sent[listing{w.Key, true}] != nil
+		switch {
+		case name.deletes != deletes, record == nil && !isPurging:
+		case isOverruled(w) && w.Cancellable: // it gives up its place when another needs it
+		case isOverruled(w): // it takes no upload
+			terms += leastTerms
+		case record == nil:
+			terms += max(leastTerms, len(text.Terms(w.Text))+len(w.Labels))
+		default:
+			terms += max(leastTerms, weigh(record))
 		}
 	}
-	for w := range b.unanswered {
-		writing[w.Author.String()] = true
-		count(publish.PendingID(w.Record), w.deletes(), w.Text, w.Labels)
-	}
-	b.keys = writing
 	return terms
 }

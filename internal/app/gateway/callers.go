@@ -1,25 +1,24 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"net/netip"
 	"sync"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
-	"golang.org/x/time/rate"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/client/meter"
 	"github.com/murmur-search/murmur/internal/data/text"
 )
 
 // What one caller may do. A page of posts with a profile for each fits in a burst several times.
 const (
 	tokensPerSecond, tokenBurst = 10, 200
-	// writeTokens is for each of a write's two requests. A read takes one for each shard.
+	// writeTokens is for each of a write's two requests. A read takes one for each meter.ShardCost.
 	writeTokens = 5
-	// authorsPerToken prices the reads of authors' own shards, which are small and come by the hundred.
-	authorsPerToken = 5
 	// queryBytesPerToken makes a search pay for the authors that it names, which go to every replica.
 	queryBytesPerToken = 512
 
@@ -64,31 +63,37 @@ type callers struct {
 	proxies Proxies
 	streams tally
 
-	mu      sync.Mutex
-	buckets *simplelru.LRU[caller, *rate.Limiter]
+	mu         sync.Mutex
+	allowances *simplelru.LRU[caller, allowance]
 }
 
 func newCallers(proxies Proxies) *callers {
-	buckets, _ := simplelru.NewLRU[caller, *rate.Limiter](maxCallers, nil) // fails only for a size below 1
-	return &callers{proxies: proxies, streams: tally{open: map[caller]int{}}, buckets: buckets}
+	allowances, _ := simplelru.NewLRU[caller, allowance](maxCallers, nil) // fails only for a size below 1
+	return &callers{proxies: proxies, streams: tally{open: map[caller]int{}}, allowances: allowances}
 }
 
-func (c *callers) admit(r *http.Request) (done func(), err error) {
-	who := c.proxies.callerOf(r)
-	if wait := c.spend(who, costOf(r)); wait > 0 {
-		return nil, tooMany("requests", wait)
+type callerKey struct{}
+
+// admit stands before every route. All work in the context that it returns is on the caller's tab.
+func (c *callers) admit(r *http.Request) (ctx context.Context, done func(), err error) {
+	who, cost := c.proxies.callerOf(r), costOf(r)
+	left, wait := c.spend(who, cost)
+	if wait > 0 {
+		return nil, nil, tooMany("requests", wait)
 	}
+	ctx = meter.With(context.WithValue(r.Context(), callerKey{}, who), &tab{allowance: left, prepaid: int64(cost)})
 	if r.URL.Path != "/v1/search/live" {
-		return func() {}, nil
+		return ctx, func() {}, nil
 	}
 	done = func() { c.streams.add(who, -1) }
 	if c.streams.add(who, 1) > maxStreamsEach {
 		done()
-		return nil, tooMany("live searches", time.Second)
+		return nil, nil, tooMany("live searches", time.Second)
 	}
-	return done, nil
+	return ctx, done, nil
 }
 
+// costOf is what a request pays to get in. It counts towards its work.
 func costOf(r *http.Request) int {
 	if r.Method == http.MethodPost {
 		return writeTokens
@@ -102,30 +107,20 @@ func leastShards(query string) int {
 	return max(1, len(search))
 }
 
-// charge takes tokens for work that is done, even those that the caller does not have yet.
-func (c *callers) charge(who caller, tokens int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if bucket, known := c.buckets.Get(who); known && tokens > 0 {
-		bucket.ReserveN(time.Now(), min(tokens, tokenBurst))
-	}
-}
-
 // spend takes the tokens, or else says how long they will take to come.
-func (c *callers) spend(who caller, tokens int) (wait time.Duration) {
+func (c *callers) spend(who caller, tokens int) (left allowance, wait time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	bucket, known := c.buckets.Get(who)
+	left, known := c.allowances.Get(who)
 	if !known {
-		bucket = rate.NewLimiter(tokensPerSecond, tokenBurst)
-		c.buckets.Add(who, bucket)
+		left = newAllowance()
+		c.allowances.Add(who, left)
 	}
-	now := time.Now()
-	reserved := bucket.ReserveN(now, tokens)
-	if wait = reserved.DelayFrom(now); wait > 0 {
-		reserved.CancelAt(now)
+	if now := time.Now(); !left.tokens.AllowN(now, tokens) {
+		lacking := float64(tokens) - left.tokens.TokensAt(now)
+		wait = max(time.Duration(lacking/tokensPerSecond*float64(time.Second)), time.Millisecond)
 	}
-	return wait
+	return left, wait
 }
 
 func tooMany(what string, wait time.Duration) error {

@@ -20,7 +20,7 @@ func admitted(c *callers, method, target, from string, forwarded ...string) (cou
 	for range 2 * tokenBurst {
 		r := httptest.NewRequest(method, target, nil)
 		r.RemoteAddr, r.Header["X-Forwarded-For"] = from, forwarded
-		_, err := c.admit(r)
+		_, _, err := c.admit(r)
 		if limited, _ := errors.AsType[*api.RateLimitError](err); limited == nil || limited.RetryAfter <= 0 {
 			count++
 		}

@@ -33,6 +33,8 @@ type Peer interface {
 	Verify(signed api.Prepared) (*posting.Record, error)
 	// HasTaken reports whether such a write, or its request, is known to be pending or made.
 	HasTaken(record *posting.Record, requestID string) bool
+	// Weight returns how many shards the write of a record must reach.
+	Weight(*posting.Record) int
 	// HasRequest reports whether a request id has made a post of this one's author.
 	HasRequest(post *posting.Record, requestID string) bool
 	// ForgetRequestIDs erases those whose posts are dated before a time, and counts the rest.
@@ -104,8 +106,8 @@ func handler(streams context.Context, peer Peer, sites Sites, log *slog.Logger) 
 		return http.StatusOK, Status{Ready: status.Ready, Network: status.Network, Rate: status.Rate}, err
 	}
 	callers, routes := newCallers(sites.Proxies), map[string]httpapi.Route{"GET /v1/status": status}
-	config := httpapi.Config{Peer: newThrifty(peer, callers), Routes: routes, Log: log}
-	public := withCaller(sites.Proxies, httpapi.Public(streams, config, callers.admit))
+	config := httpapi.Config{Peer: newThrifty(peer), Routes: routes, Log: log}
+	public := httpapi.Public(streams, config, callers.admit)
 	return forSites(sites, underToken(sites.Token, sites.Proxies.warnOfOthers(log, public)))
 }
 

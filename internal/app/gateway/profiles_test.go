@@ -14,7 +14,7 @@ import (
 
 func TestTheProfilesThatAGatewayHasSeenDoNotFillItForGood(t *testing.T) {
 	world.InWorld(t, 5, 100, func(t *testing.T, w *world.World) {
-		elsewhere := newThrifty(w.Phone().Node, newCallers(nil))
+		elsewhere := newThrifty(w.Phone().Node)
 		w.Tune = func(cfg *node.Config) {
 			cfg.Store, cfg.ClientOnly = narrowStore{Store: cfg.Store, table: store.Profiles}, true
 		}

@@ -39,16 +39,18 @@ func (p Proxies) has(addr netip.Addr) bool {
 	return addr.IsLoopback() || slices.ContainsFunc(p, func(prefix netip.Prefix) bool { return prefix.Contains(addr) })
 }
 
-// callerOf believes a proxy only in the address that the proxy itself has added.
+// callerOf believes each proxy only in the address that it has added itself, which may be another proxy's.
 func (p Proxies) callerOf(r *http.Request) caller {
-	addr := hostOf(r.RemoteAddr)
-	forwarded := strings.Join(r.Header.Values(forwardedFor), ",")
-	last := strings.TrimSpace(forwarded[strings.LastIndex(forwarded, ",")+1:])
-	behind, err := netip.ParseAddr(last)
-	if err != nil {
-		behind = hostOf(last) // some proxies add the port
-	}
-	if behind.IsValid() && p.has(addr) {
+	addr, forwarded := hostOf(r.RemoteAddr), strings.Join(r.Header.Values(forwardedFor), ",")
+	for _, hop := range slices.Backward(strings.Split(forwarded, ",")) {
+		hop = strings.TrimSpace(hop)
+		behind, err := netip.ParseAddr(hop)
+		if err != nil {
+			behind = hostOf(hop) // some proxies add the port
+		}
+		if !behind.IsValid() || !p.has(addr) {
+			break
+		}
 		addr = behind
 	}
 	return callerAt(addr)

@@ -29,6 +29,19 @@ func TestCallersBehindANamedProxyHaveTheirOwnLimits(t *testing.T) {
 	}
 }
 
+func TestACallerBehindTwoProxiesIsTheFirstAddressThatIsNoProxys(t *testing.T) {
+	proxies := Proxies{netip.MustParsePrefix("10.9.0.0/24")}
+	for forwarded, want := range map[string]string{
+		"192.0.2.1, 10.9.0.2": "192.0.2.1", "192.0.2.1, 127.0.0.1": "192.0.2.1", "unknown, 10.9.0.2": "10.9.0.2",
+		"192.0.2.9, 192.0.2.1, 10.9.0.2": "192.0.2.1", "192.0.2.9, 10.9.0.2, 192.0.2.1": "192.0.2.1",
+	} {
+		request := &http.Request{RemoteAddr: "127.0.0.1:1", Header: http.Header{forwardedFor: {forwarded}}}
+		if got := proxies.callerOf(request); got != callerAt(netip.MustParseAddr(want)) {
+			t.Errorf("%q is taken for %v", forwarded, netip.Prefix(got))
+		}
+	}
+}
+
 func TestAProxyMayNameItsCallerWithAPort(t *testing.T) {
 	for forwarded, want := range map[string]string{
 		"192.0.2.1:4711": "192.0.2.1", "10.0.0.1, [2001:db8::1]:4711": "2001:db8::1", "unknown": "127.0.0.1",

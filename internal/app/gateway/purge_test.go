@@ -13,14 +13,14 @@ import (
 
 // purgeAfter has an app purge through a gateway on a thin link, after some earlier purges elsewhere.
 func purgeAfter(w *world.World, earlier int, link simnet.Link) error {
-	elsewhere, from := guest(w, newThrifty(w.Peers[0].Node, newCallers(nil)), 0)
+	elsewhere, from := guest(w, newThrifty(w.Peers[0].Node), 0)
 	for range earlier {
 		world.Must(elsewhere.DeletePosts(from, api.Purge{All: true}))
 	}
 	peer := w.Phone()
 	peer.Host.SetLink(link)
 	time.Sleep(world.Due)
-	app, from := guest(w, newThrifty(peer.Node, newCallers(nil)), 0)
+	app, from := guest(w, newThrifty(peer.Node), 0)
 	world.Must(app.Publish(from, api.Draft{Text: "tide"}))
 	_, err := app.DeletePosts(from, api.Purge{All: true})
 	return err

@@ -11,7 +11,7 @@ import (
 
 func TestAStrangerCannotUseUpAnAppsRequestIDs(t *testing.T) {
 	world.InWorld(t, 5, 100, func(t *testing.T, w *world.World) {
-		gateway := newThrifty(w.Phone().Node, newCallers(nil))
+		gateway := newThrifty(w.Phone().Node)
 		app, from := guest(w, gateway, 1)
 		_, fromStranger := guest(w, gateway, 2)
 		first := world.Must(app.Publish(from, api.Draft{Text: "ferry", RequestID: "sailing-1"}))

@@ -44,7 +44,7 @@ func TestStrangersKeysAndEditsDoNotFillAGatewayForGood(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			world.InWorld(t, 5, 100, func(t *testing.T, w *world.World) {
 				w.Tune = func(cfg *node.Config) { narrow.Store = cfg.Store; cfg.Store, cfg.ClientOnly = narrow, true }
-				gateway := newThrifty(w.Add().Node, newCallers(nil))
+				gateway := newThrifty(w.Add().Node)
 				time.Sleep(10 * time.Second)
 				for i := range byte(30) {
 					app, from := guest(w, gateway, i%20) // so that forgotten keys come back
@@ -64,7 +64,7 @@ func TestStrangersKeysAndEditsDoNotFillAGatewayForGood(t *testing.T) {
 func TestAGatewayThatMakesRoomLosesNoPendingWriteAndDoublesNoPost(t *testing.T) {
 	world.InWorld(t, 5, 100, func(t *testing.T, w *world.World) {
 		peer := w.Phone()
-		gateway := newThrifty(peer.Node, newCallers(nil))
+		gateway := newThrifty(peer.Node)
 		gateway.room.ids.limit = 1
 		early, fromEarly := guest(w, gateway, 1)
 		late, fromLate := guest(w, gateway, 2)
@@ -93,7 +93,7 @@ func TestHeldPostsGiveUpTheirPlacesInAFullOutbox(t *testing.T) {
 	long.Test(t)
 	world.InWorld(t, 5, 2000, func(t *testing.T, w *world.World) {
 		peer := w.Phone()
-		gateway := newThrifty(peer.Node, newCallers(nil))
+		gateway := newThrifty(peer.Node)
 		app, writes := recordingApp(peer.Node)
 		world.Must(app.Publish(w.Ctx, api.Draft{Text: "tide"}))
 		world.Must(peer.Submit(w.Ctx, writes.signed[0]))
@@ -104,7 +104,7 @@ func TestHeldPostsGiveUpTheirPlacesInAFullOutbox(t *testing.T) {
 			go func() { _, _ = peer.Submit(w.Ctx, signed) }()
 		}
 		time.Sleep(time.Minute)
-		elsewhere, from := guest(w, newThrifty(w.Phone().Node, newCallers(nil)), 0)
+		elsewhere, from := guest(w, newThrifty(w.Phone().Node), 0)
 		world.Must(elsewhere.DeletePosts(from, api.Purge{All: true}))
 		world.Offline(peer, false)
 		time.Sleep(3 * time.Minute)
@@ -122,7 +122,7 @@ func TestHeldPostsDoNotLockTheirCallerOut(t *testing.T) {
 	long.Test(t)
 	world.InWorld(t, 5, 2000, func(t *testing.T, w *world.World) {
 		peer := w.Phone()
-		app, from := guest(w, newThrifty(peer.Node, newCallers(nil)), 0)
+		app, from := guest(w, newThrifty(peer.Node), 0)
 		world.Must(app.Publish(from, api.Draft{Text: "tide"}))
 		world.Offline(peer, true)
 		for i := range 10 {
@@ -130,7 +130,7 @@ func TestHeldPostsDoNotLockTheirCallerOut(t *testing.T) {
 			world.Must(app.Publish(from, api.Draft{Text: words}))
 		}
 		time.Sleep(time.Minute)
-		elsewhere, fromElsewhere := guest(w, newThrifty(w.Phone().Node, newCallers(nil)), 0)
+		elsewhere, fromElsewhere := guest(w, newThrifty(w.Phone().Node), 0)
 		world.Must(elsewhere.DeletePosts(fromElsewhere, api.Purge{All: true}))
 		world.Offline(peer, false)
 		time.Sleep(3 * time.Minute)

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -20,17 +19,17 @@ const (
 )
 
 // thrifty is a peer that does only so much work for keys, suggestions and each caller's writes.
+// Reads need no method here: each is paid for where it is made, on the tab that callers.admit opens.
 type thrifty struct {
 	Peer
-	callers               *callers
 	backlogs              backlogs
 	room                  room
 	preparing, suggesting *semaphore.Weighted
 }
 
-func newThrifty(peer Peer, callers *callers) thrifty {
+func newThrifty(peer Peer) thrifty {
 	return thrifty{
-		peer, callers, newBacklogs(peer), newRoom(peer),
+		peer, newBacklogs(peer), newRoom(peer),
 		semaphore.NewWeighted(maxPreparing), semaphore.NewWeighted(maxSuggesting),
 	}
 }
@@ -39,27 +38,7 @@ func (t thrifty) Search(ctx context.Context, request api.Request) (api.Answer[ap
 	if request.Suggest = request.Suggest && t.suggesting.TryAcquire(1); request.Suggest {
 		defer t.suggesting.Release(1)
 	}
-	ctx, authors := api.Metered(ctx)
-	answer, err := t.Peer.Search(ctx, request)
-	// Only the search tells how many authors a username or from:following stands for.
-	unpaid := int(authors.Load())/authorsPerToken - leastShards(request.Query)
-	for _, shard := range answer.Shards {
-		if shard.State != api.Skipped && !strings.HasPrefix(shard.Term, "from:") {
-			unpaid++
-		}
-	}
-	who, _ := ctx.Value(callerKey{}).(caller)
-	t.callers.charge(who, unpaid)
-	return answer, err
-}
-
-// People charges for the lists of the caller's circle.
-func (t thrifty) People(ctx context.Context, request api.Request) (api.Answer[api.Profile], error) {
-	ctx, lists := api.Metered(ctx)
-	answer, err := t.Peer.People(ctx, request)
-	who, _ := ctx.Value(callerKey{}).(caller)
-	t.callers.charge(who, int(lists.Load())/authorsPerToken)
-	return answer, err
+	return t.Peer.Search(ctx, request)
 }
 
 func (t thrifty) Suggestions(ctx context.Context, request api.Request) ([]string, error) {

@@ -19,17 +19,20 @@ import (
 	"github.com/murmur-search/murmur/internal/node"
 )
 
+func guestKey(number byte) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(append(make([]byte, ed25519.SeedSize-1), number))
+}
+
 // guest returns an app with a key and an address of its own.
 func guest(w *world.World, gateway thrifty, number byte) (api.Peer, context.Context) {
-	key := ed25519.NewKeyFromSeed(append(make([]byte, ed25519.SeedSize-1), number))
 	who := callerAt(netip.AddrFrom4([4]byte{192, 0, 2, number}))
-	return world.Must(api.WithSigner(gateway, key)), context.WithValue(w.Ctx, callerKey{}, who)
+	return world.Must(api.WithSigner(gateway, guestKey(number))), context.WithValue(w.Ctx, callerKey{}, who)
 }
 
 func TestACallerWithMuchUnsavedWorkMustWaitAndOthersNeedNot(t *testing.T) {
 	world.InWorld(t, 5, 100, func(t *testing.T, w *world.World) {
 		peer := w.Phone()
-		gateway := newThrifty(peer.Node, newCallers(nil))
+		gateway := newThrifty(peer.Node)
 		greedy, fromGreedy := guest(w, gateway, 1)
 		other, fromOther := guest(w, gateway, 2)
 		var long strings.Builder
@@ -76,7 +79,7 @@ func postOnSmallStore(w *world.World, posts int) (small store.Store) {
 	}
 	peer := w.Add()
 	w.Settle()
-	app, from := guest(w, newThrifty(peer.Node, newCallers(nil)), 1)
+	app, from := guest(w, newThrifty(peer.Node), 1)
 	for i := range posts {
 		receipt, err := app.Publish(from, api.Draft{Text: "ferry", RequestID: fmt.Sprint(i)})
 		if receipt.State != api.Saved {
@@ -92,7 +95,7 @@ func TestAFullGatewayMakesRoom(t *testing.T) {
 
 func TestAGatewayWithNoRoomForARequestIDForgetsThoseOfAMonthAgo(t *testing.T) {
 	world.InWorld(t, 5, 100, func(t *testing.T, w *world.World) {
-		gateway := newThrifty(w.Phone().Node, newCallers(nil))
+		gateway := newThrifty(w.Phone().Node)
 		gateway.room.ids.limit = 2
 		app, from := guest(w, gateway, 1)
 		drafts := []api.Draft{
@@ -132,7 +135,7 @@ func TestACallersWritesAreAnsweredSideBySideAndKeepToItsShare(t *testing.T) {
 	world.InWorld(t, 5, 100, func(t *testing.T, w *world.World) {
 		const share = maxPendingTerms / leastTerms
 		peer := w.Phone()
-		gateway := newThrifty(peer.Node, newCallers(nil))
+		gateway := newThrifty(peer.Node)
 		app, writes := recordingApp(gateway)
 		for range share + 5 {
 			world.Must(app.Publish(w.Ctx, api.Draft{Text: "tide"}))
@@ -161,7 +164,7 @@ func TestACallersWritesAreAnsweredSideBySideAndKeepToItsShare(t *testing.T) {
 func TestACallerWithAFullShareMayRepeatItsWrites(t *testing.T) {
 	world.InWorld(t, 5, 100, func(t *testing.T, w *world.World) {
 		peer := w.Phone()
-		gateway := newThrifty(peer.Node, newCallers(nil))
+		gateway := newThrifty(peer.Node)
 		app, writes := recordingApp(gateway)
 		submitAll := func() {
 			for i, signed := range writes.signed {

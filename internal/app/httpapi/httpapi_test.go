@@ -258,9 +258,7 @@ func TestFollowersAreBounded(t *testing.T) {
 func TestMetrics(t *testing.T) {
 	c := listen(t, &scriptedPeer{}).Client()
 	request(t, c, "POST /v1/posts", `{`, nil)
-	gateway := Public(t.Context(), Config{Peer: &scriptedPeer{}}, func(*http.Request) (func(), error) {
-		return func() {}, nil
-	})
+	gateway := Public(t.Context(), Config{Peer: &scriptedPeer{}}, admitAnyone)
 	for _, query := range []string{"far", "near", "far"} {
 		request(t, c, "GET /v1/people?q="+query, "", nil)
 	}

@@ -13,8 +13,11 @@ var publicRoutes = []string{
 	"POST /v1/writes/prepare", "POST /v1/writes",
 }
 
-// Admit decides on a request before it is served. If it lets one in, done is called at its end.
-type Admit func(*http.Request) (done func(), err error)
+// PublicRoutes returns the patterns that Public serves, besides those of its config.
+func PublicRoutes() []string { return append(slices.Clone(publicRoutes), liveRoute) }
+
+// Admit decides on a request before it is served. If it lets one in, that is served in ctx, and then done is called.
+type Admit func(*http.Request) (ctx context.Context, done func(), err error)
 
 // Public returns the part of the API that needs no token, with config.Routes. Live searches last until ctx ends.
 func Public(ctx context.Context, config Config, admit Admit) http.Handler {
@@ -32,13 +35,13 @@ func Public(ctx context.Context, config Config, admit Admit) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		done, err := admit(r)
+		ctx, done, err := admit(r)
 		if err != nil {
 			_, route := h.mux.Handler(r)
 			h.metrics.observe(route, h.fail(w, r, err), nil, 0)
 			return
 		}
 		defer done()
-		h.dispatch(w, r)
+		h.dispatch(w, r.WithContext(ctx))
 	})
 }

@@ -52,10 +52,13 @@ func TestAClientNoticesThatItsPeerHasFallenSilent(t *testing.T) {
 	})
 }
 
+func admitAnyone(r *http.Request) (context.Context, func(), error) {
+	return r.Context(), func() {}, nil
+}
+
 func TestAStreamTellsProxiesNotToHoldItBack(t *testing.T) {
-	anyone := func(*http.Request) (func(), error) { return func() {}, nil }
 	reply, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodHead, "/v1/search/live?q=storm", nil)
-	Public(t.Context(), Config{Peer: onePage{}}, anyone).ServeHTTP(reply, request)
+	Public(t.Context(), Config{Peer: onePage{}}, admitAnyone).ServeHTTP(reply, request)
 	if reply.Header().Get("X-Accel-Buffering") != "no" {
 		t.Errorf("%d, %v", reply.Code, reply.Header())
 	}

@@ -123,6 +123,7 @@ func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome,
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return api.Outcome{}, err
 	}
+	a.publisher.ChargeTo(ctx, record.Author)
 	if record.Kind == posting.Tombstone || record.IsSetRecord() {
 		defer a.follows.Forget(record.Author)
 	}
@@ -192,6 +193,9 @@ func (a *Account) Verify(signed api.Prepared) (*posting.Record, error) {
 func (a *Account) HasTaken(record *posting.Record, requestID string) bool {
 	return a.publisher.HasTaken(record, requestID) || a.publisher.TookProfile(record) || a.hasOrderFor(record)
 }
+
+// Weight returns how many shards the write of a record must reach.
+func (a *Account) Weight(record *posting.Record) int { return a.publisher.Weight(record) }
 
 // HasRequest reports whether a request id has made a post of this one's author.
 func (a *Account) HasRequest(post *posting.Record, requestID string) bool {

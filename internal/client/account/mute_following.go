@@ -29,7 +29,7 @@ func (a *Account) newMuteLists() *follows.Lists {
 // rereadLists starts to read the lists that are old. One that cannot be read whole stays as it was.
 func (a *Account) rereadLists(publishers keySet) {
 	for _, publisher := range publishers {
-		a.muteLists.Renew(publisher, listLasts)
+		a.muteLists.Renew(a.ctx, publisher, listLasts)
 	}
 }
 

@@ -54,8 +54,25 @@ func (a *Account) updateProfile(
 	if err != nil {
 		return api.ProfileReceipt{}, err
 	}
+	if state, ended := a.endedAs(update, known); ended {
+		return api.ProfileReceipt{Key: author.String(), Version: update.Profile.Version, State: state}, nil
+	}
 	update.Former, update.Current, update.Sure = known.public, known.current, known.sure
 	return a.publisher.Profile(ctx, update, done)
+}
+
+// endedAs answers the repeat of an app's profile whose write has ended here, unless the network has lost it.
+// Anybody can send such a repeat, so it must start no write. A later change that is pending may have carried it.
+func (a *Account) endedAs(update publish.Update, known versions) (state api.State, ended bool) {
+	signed := update.Profile
+	isLost := known.sure && (known.current == nil || !known.current.Fields().Covers(signed.Fields()))
+	switch {
+	case !update.ByApp || !update.Edit.IsEmpty() || !a.publisher.TookProfile(signed), a.publisher.HasTaken(signed, ""):
+		return "", false
+	case len(known.Edits) > 0:
+		return api.Pending, true
+	}
+	return api.Saved, !isLost
 }
 
 // versions are those of a profile on the network, on this peer's disk and in its outbox.

@@ -46,12 +46,10 @@ func (l *Lists) Followers(ctx context.Context, circle, keys []posting.Key) Follo
 	return f
 }
 
-// RenewCircle begins the reads that Followers needs, and meters them to ctx.
+// RenewCircle begins the reads that Followers needs.
 func (l *Lists) RenewCircle(ctx context.Context, circle []posting.Key) {
 	for _, member := range circle {
-		if _, _, isNew := l.renew(member, maxAgeIn(circle), l.readInTurn); isNew {
-			api.CountAuthorRead(ctx)
-		}
+		l.renew(ctx, member, maxAgeIn(circle), l.readInTurn)
 	}
 }
 

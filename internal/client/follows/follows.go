@@ -12,6 +12,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/client/meter"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/hot"
 )
@@ -97,8 +98,8 @@ func (l *Lists) Get(ctx context.Context, owner posting.Key) (Copy, error) {
 }
 
 // Renew begins a read if the newest copy is older than maxAge, and returns that copy at once.
-func (l *Lists) Renew(owner posting.Key, maxAge time.Duration) Copy {
-	newest, _, _ := l.renew(owner, maxAge, l.read)
+func (l *Lists) Renew(ctx context.Context, owner posting.Key, maxAge time.Duration) Copy {
+	newest, _, _ := l.renew(ctx, owner, maxAge, l.read)
 	return newest
 }
 
@@ -115,12 +116,9 @@ func (l *Lists) Newest(owner posting.Key) Copy {
 // await returns a copy that is within maxAge of the call, or else the newest and an error.
 func (l *Lists) await(ctx context.Context, owner posting.Key, maxAge time.Duration, read Read) (Copy, error) {
 	for asked := time.Now(); ; {
-		newest, r, isNew := l.renew(owner, maxAge+hot.Age(asked), read)
+		newest, r, isNew := l.renew(ctx, owner, maxAge+hot.Age(asked), read)
 		if r == nil {
 			return newest, nil
-		}
-		if isNew {
-			api.CountAuthorRead(ctx)
 		}
 		switch async.Await(ctx, r.done); {
 		case !async.Ready(r.done):
@@ -134,7 +132,10 @@ func (l *Lists) await(ctx context.Context, owner posting.Key, maxAge time.Durati
 }
 
 // renew is the one judge of a copy's age. It also returns the read that is to replace one that is too old.
-func (l *Lists) renew(owner posting.Key, maxAge time.Duration, read Read) (newest Copy, _ *reading, isNew bool) {
+// That outlives ctx, whose payer pays for it.
+func (l *Lists) renew(
+	ctx context.Context, owner posting.Key, maxAge time.Duration, read Read,
+) (newest Copy, _ *reading, isNew bool) {
 	if owner == (posting.Key{}) { // an identity that is yet to be made
 		return Copy{AsOf: time.Now()}, nil, false
 	}
@@ -151,7 +152,7 @@ func (l *Lists) renew(owner posting.Key, maxAge time.Duration, read Read) (newes
 		return kept.newest, kept.latest, false
 	}
 	r := &reading{began: time.Now(), done: make(chan struct{})}
-	if kept.latest = r; !l.chores.TryGo(func() { l.fill(owner, kept, r, read) }) {
+	if kept.latest = r; !l.chores.TryGo(func() { l.fill(meter.Inherit(l.ctx, ctx), owner, kept, r, read) }) {
 		r.err = api.ErrStopped
 		close(r.done)
 	}
@@ -159,8 +160,8 @@ func (l *Lists) renew(owner posting.Key, maxAge time.Duration, read Read) (newes
 }
 
 // fill makes a read. If the list has since been set or forgotten, that changes nothing.
-func (l *Lists) fill(owner posting.Key, kept *list, r *reading, read Read) {
-	r.got, r.err = read(l.ctx, owner)
+func (l *Lists) fill(ctx context.Context, owner posting.Key, kept *list, r *reading, read Read) {
+	r.got, r.err = read(ctx, owner)
 	l.mu.Lock()
 	if r.err == nil && !r.got.AsOf.Before(kept.newest.AsOf) {
 		kept.newest = r.got

@@ -40,7 +40,7 @@ func inNetwork(t *testing.T, test func(*testing.T, *network)) {
 // beginSlowRead then changes the list to bob alone.
 func (n *network) beginSlowRead() {
 	n.takes = 3 * time.Minute
-	n.Renew(ana, time.Minute)
+	n.Renew(context.Background(), ana, time.Minute)
 	synctest.Wait()
 	n.keys, n.takes = []posting.Key{bob}, time.Second
 }
@@ -59,7 +59,7 @@ func TestASlowReadDoesNotReplaceANewerCopy(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *network) {
 		n.beginSlowRead()
 		n.Forget(ana)
-		n.Renew(ana, time.Minute)
+		n.Renew(context.Background(), ana, time.Minute)
 		time.Sleep(time.Hour)
 		if got := n.Newest(ana); !slices.Equal(got.Keys, n.keys) {
 			t.Errorf("it has %v", got)

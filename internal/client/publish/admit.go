@@ -147,11 +147,12 @@ func (j *job) giveBack(record *posting.Record) {
 	}
 }
 
-// freeSlot gives back that of a write which has ended unsent. Should a replica have its claim, the next write is told to take another.
+// freeSlot gives back that of a write which has ended unsent, or was saved without a claim, as when a later version
+// had superseded it. Should a replica have its claim, the next write is told to take another.
 func (j *job) freeSlot() {
 	dropped := j.unlessDropped(func() error { return nil })
 	cancelled := errors.Is(dropped, errCancelled) || errors.Is(dropped, errReposted) || errors.Is(dropped, ErrPurged)
-	if (cancelled || j.saved) && !j.Sent && !j.isDuty() {
+	if ((cancelled || j.saved) && !j.Sent || j.saved && j.counted == 0) && !j.isDuty() {
 		j.slots.release(j.record.Author, j.Slot)
 		j.slots.uncount(j.record)
 	}

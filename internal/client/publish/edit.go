@@ -101,6 +101,10 @@ func (p *Publisher) newestPending(id posting.ID) (pending *posting.Record, err e
 
 // Revise publishes an edit.
 func (p *Publisher) Revise(ctx context.Context, r Revising) (api.State, error) {
+	if p.hasSaved(r.Edit) { // as for a post's repeat, which anybody can send
+		p.lookAgain(r.Edit.ID)
+		return api.Saved, nil
+	}
 	t := task{Record: r.Edit.Raw, Guessed: p.guessesAfter(r.Base), Taken: p.thisMoment()}
 	if r.Edit.Supersedes(r.Base) {
 		t.Former = [][]byte{r.Base.Raw}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/client/meter"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
@@ -31,6 +32,7 @@ func (p *Publisher) Strays(ctx context.Context, author posting.Key, upTo posting
 }
 
 func (p *Publisher) seek(ctx context.Context, seek wire.Seek) (records []*posting.Record, err error) {
+	ctx = p.withPayer(ctx, seek.Author)
 	done, err := p.TakeTurn(ctx, "seek "+seek.Author.String())
 	if err != nil {
 		return nil, err
@@ -85,7 +87,7 @@ func (p *Publisher) seekOnce(ctx context.Context, seek wire.Seek, note func([]by
 		return through
 	}
 	at, _ := shard.SplitKey(seek.From[:])
-	round := quorum.Begin(ctx, p.Client, at, unhurried, quorum.Call(p.Client, wire.SeekMethod, seek))
+	round := quorum.Begin(meter.Read(ctx), p.Client, at, unhurried, quorum.Call(p.Client, wire.SeekMethod, seek))
 	defer round.Close()
 	for round.Next() {
 		var reached []shard.Key

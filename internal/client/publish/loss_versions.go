@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/client/meter"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/proto/wire"
@@ -108,8 +109,9 @@ func (p *Publisher) findOwn(ctx context.Context, author posting.Key, id posting.
 		return found, false
 	}
 	newest, ended := posting.Merge(found, p.SavedPost(id)), make(chan struct{})
+	lasting := meter.Inherit(p.ctx, ctx)
 	p.workers.TryGo(func() {
-		strays, err := p.strayVersions(p.ctx, author, id, newest)
+		strays, err := p.strayVersions(lasting, author, id, newest)
 		for _, stray := range slices.DeleteFunc(strays, (*posting.Record).IsRetraction) {
 			newest = posting.Merge(newest, stray)
 		}

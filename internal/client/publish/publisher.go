@@ -18,6 +18,7 @@ import (
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/network"
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/client/meter"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/data/text"
@@ -79,6 +80,8 @@ type Publisher struct {
 	found   *lru.Cache[posting.ID, []byte]
 	routes  *lru.Cache[ring.Position, keptRoutes]
 	checker *checker
+	// payers are the gateway's callers who have last written for each key.
+	payers *lru.Cache[posting.Key, meter.Payer]
 	// run tells this start of the peer from its others.
 	run int64
 
@@ -104,6 +107,7 @@ func Start(cfg Config) *Publisher {
 	p.queue.schedule.paceWait = p.paceWait
 	p.found, _ = lru.New[posting.ID, []byte](maxJobs) // fails only for a size below 1
 	p.routes, _ = lru.New[ring.Position, keptRoutes](routesKept)
+	p.payers, _ = lru.New[posting.Key, meter.Payer](payersKept)
 	p.turnsOnDisk = map[string]uint64{}
 	p.ctx = p.workers.Open()
 	p.checker = newChecker(p)

@@ -89,7 +89,8 @@ func UpdateRequests(w store.Writer, author posting.Key) (err error) {
 	return err
 }
 
-// HasTaken reports whether a record is pending or is a post with a receipt, or its request has made a post.
+// HasTaken reports whether a record is pending or is a post with a receipt for it or for a later version,
+// or its request has made a post.
 func (p *Publisher) HasTaken(record *posting.Record, requestID string) bool {
 	key := taskKey(record.ID, record.Sum)
 	p.mu.Lock()
@@ -97,6 +98,11 @@ func (p *Publisher) HasTaken(record *posting.Record, requestID string) bool {
 	p.mu.Unlock()
 	_, repeats, _ := p.Requested(record, Origin{RequestID: requestID}) // a conflict is for the write to report
 	receipt, _ := p.kept(record.ID)
-	ended := receipt.State == api.Deleted || receipt.State == api.Saved
-	return pending || repeats || ended && record.Kind == posting.Post
+	return pending || repeats || record.Kind == posting.Post && (receipt.State == api.Deleted || p.hasSaved(record))
+}
+
+// hasSaved reports whether a post's receipt is for that version, or a later one.
+func (p *Publisher) hasSaved(version *posting.Record) bool {
+	saved := p.SavedPost(version.ID)
+	return saved != nil && !version.Supersedes(saved)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/client/meter"
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
@@ -35,9 +36,8 @@ func (r *Reader) AddProfiles(ctx context.Context, answer *api.Answer[api.Post]) 
 			continue
 		}
 		asked[post.Author] = true
-		api.CountAuthorRead(ctx)
 		reads.Go(func() {
-			found, _ := r.Profile(ctx, key) // it is partial if time runs out
+			found, _ := r.Profile(meter.OneOfMany(ctx), key) // it is partial if time runs out
 			mu.Lock()
 			defer mu.Unlock()
 			if len(found.Results) > 0 && !found.Unsettled() {

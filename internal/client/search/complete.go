@@ -10,6 +10,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/client/meter"
 	"github.com/murmur-search/murmur/internal/client/vocabulary"
 	"github.com/murmur-search/murmur/internal/data/text"
 	"github.com/murmur-search/murmur/internal/hot"
@@ -131,14 +132,15 @@ func (r *Reader) beginPrefetch(ctx context.Context, request api.Request, me Me) 
 	if !isBegun && out < prefetchesAtOnce && ctx.Err() == nil && !r.inTrouble() && r.workers.Enter() {
 		p := &prefetch{request: request, began: time.Now(), done: make(chan struct{})}
 		f.all = append(f.all[max(len(f.all)+1-maxPrefetches, 0):], p)
+		lasting := meter.Inherit(r.ctx, ctx)
 		go func() { // one that fails adds no words
 			defer r.workers.Leave()
 			defer close(p.done)
 			if request.Limit == 0 {
-				answer, _ := r.People(r.ctx, request, me)
+				answer, _ := r.People(lasting, request, me)
 				p.people = answer.Results
 			} else {
-				answer, _ := r.Posts(r.ctx, request, me)
+				answer, _ := r.Posts(lasting, request, me)
 				p.posts = answer.Results
 			}
 		}()

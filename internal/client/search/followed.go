@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/client/meter"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/net/transport"
 )
@@ -43,7 +43,7 @@ func (r *Reader) scanAuthor(ctx context.Context, home ring.Position, newScan fun
 	if ctx.Err() != nil {
 		return newScan().pool, coverage{}
 	}
-	api.CountAuthorRead(ctx)
+	ctx = meter.OneOfMany(ctx)
 	began := time.Now()
 	if last, ok := r.followed.Get(home); ok && began.Sub(last.at) < followedFor {
 		s := newScan()

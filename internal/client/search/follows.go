@@ -65,13 +65,13 @@ func followedAmong(bearers map[string][]posting.Key, name string) []posting.Key 
 }
 
 // changesOfFollows returns a test of whether the viewer's follows have changed since its last call.
-func changesOfFollows(search text.Search, me Me) func() bool {
+func changesOfFollows(ctx context.Context, search text.Search, me Me) func() bool {
 	if !slices.ContainsFunc(search, hasFollowing) {
 		return func() bool { return false }
 	}
 	var last []posting.Key
 	return func() bool {
-		keys := me.Lists.Renew(me.keyIfAny(), idleAge).Keys // the next plan reports an identity that is not known
+		keys := me.Lists.Renew(ctx, me.keyIfAny(), idleAge).Keys // the next plan reports an unknown identity
 		changed := !slices.Equal(keys, last)
 		last = keys
 		return changed

@@ -10,6 +10,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/async"
+	"github.com/murmur-search/murmur/internal/client/meter"
 )
 
 const (
@@ -98,6 +99,7 @@ func (b *readBill) pay(ctx context.Context, reads, want int) {
 	var own atomic.Int64
 	go func() {
 		defer close(paid)
+		meter.AwaitCredit(ctx)
 		pace.payIn(ctx, among, reads, want, func(bytes int) { own.Add(int64(bytes)) })
 	}()
 	for {

@@ -74,7 +74,7 @@ func (s *peopleSearch) weighNamesakes(
 // beginCircle has the viewer's follows read beside the names. A search for people needs no identity.
 func (s *peopleSearch) beginCircle(ctx context.Context) {
 	viewer := s.me.keyIfAny()
-	s.me.Lists.Renew(viewer, hot.MaxAge)
+	s.me.Lists.Renew(ctx, viewer, hot.MaxAge)
 	s.circle = sync.OnceValue(func() []posting.Key {
 		list, err := s.me.Lists.Get(ctx, viewer)
 		if s.accounts = append(s.accounts, list.Losses...); err != nil {

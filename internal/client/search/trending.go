@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/base/ring"
+	"github.com/murmur-search/murmur/internal/client/meter"
 	"github.com/murmur-search/murmur/internal/client/trend"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
@@ -63,7 +64,8 @@ func (r *Reader) Trending(ctx context.Context, request api.Request, me Me) (api.
 		return api.Answer[api.Trend]{}, err
 	}
 	start, answer := time.Now(), api.Answer[api.Trend]{Results: []api.Trend{}}
-	within, cancel := r.inTime(r.ctx, Deadline) // others may be waiting for the survey, so it outlives ctx
+	// Others may be waiting for the survey, so it outlives ctx.
+	within, cancel := r.inTime(meter.Inherit(r.ctx, ctx), Deadline)
 	defer cancel()
 	var s survey
 	latest := r.trends.latest
@@ -146,7 +148,7 @@ func (r *Reader) wave(ctx context.Context, s *survey, first int, me Me) []api.An
 func (r *Reader) tallies(ctx context.Context, members []peerid.Peer) (lists [][]string) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	ctx, cancel := context.WithTimeout(ctx, talliesWait)
+	ctx, cancel := context.WithTimeout(meter.Read(ctx), talliesWait)
 	defer cancel()
 	replies := async.FanOut(async.In(&calls), members, func(member peerid.Peer) *wire.Trends {
 		if reply, err := wire.TrendsMethod.Call(ctx, r.Endpoint, member, struct{}{}); err == nil {
