@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/client/meter"
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
@@ -22,7 +23,10 @@ type namesakes struct{ Peer }
 
 func (namesakes) SurplusProfiles(int64) []*posting.Record { return nil }
 
-func (namesakes) Search(context.Context, api.Request) (api.Answer[api.Post], error) {
+func (namesakes) Search(ctx context.Context, _ api.Request) (api.Answer[api.Post], error) {
+	for range 100 {
+		meter.Read(ctx)
+	}
 	return api.Answer[api.Post]{Shards: make([]api.ShardAnswer, 100)}, nil
 }
 
@@ -33,7 +37,7 @@ func TestASearchCostsItsCallerATokenForEachShard(t *testing.T) {
 			words += fmt.Sprint("+OR+w", i)
 			authors += fmt.Sprintf("+from:%064x", i)
 		}
-		for query, shards := range map[string]int{words: 16, authors: 15 / authorsPerToken, "ferry+storm+-drill": 1} {
+		for query, shards := range map[string]int{words: 16, authors: 15 / int(meter.ShardCost/meter.AuthorCost), "ferry+storm+-drill": 1} {
 			if got := admitted(newCallers(nil), http.MethodGet, "/v1/search?q="+query, "192.0.2.1:1"); got != tokenBurst/shards {
 				t.Errorf("%d searches of %d shards get in", got, shards)
 			}

@@ -1,14 +1,17 @@
 package searches_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/client/meter"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	. "github.com/murmur-search/murmur/internal/lab/world"
@@ -193,6 +196,13 @@ func TestTheRealPersonComesFirstAmongCopies(t *testing.T) {
 	})
 }
 
+// readCount counts the shards that a request reads.
+type readCount struct{ atomic.Int32 }
+
+func (*readCount) Pay(meter.Cost)              {}
+func (*readCount) AwaitCredit(context.Context) {}
+func (c *readCount) TakeLead() bool            { return c.Add(1) > 0 }
+
 func TestLaterPagesOfATimelineAskOnlyTheAuthorsWhoHaveRunOut(t *testing.T) {
 	InWorld(t, 8, 10000, func(t *testing.T, w *World) {
 		const authors, limit = 40, 5
@@ -209,8 +219,8 @@ func TestLaterPagesOfATimelineAskOnlyTheAuthorsWhoHaveRunOut(t *testing.T) {
 		time.Sleep(Due)
 		request, got := api.Request{Query: "from:following", Limit: limit}, []string(nil)
 		for page := 0; ; page++ {
-			ctx, reads := api.Metered(w.Ctx)
-			answer := Must(home.Search(ctx, request))
+			reads := new(readCount)
+			answer := Must(home.Search(meter.With(w.Ctx, reads), request))
 			for _, post := range answer.Results {
 				got = append(got, post.ID)
 			}
