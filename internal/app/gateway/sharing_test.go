@@ -37,7 +37,8 @@ func TestASearchCostsItsCallerATokenForEachShard(t *testing.T) {
 			words += fmt.Sprint("+OR+w", i)
 			authors += fmt.Sprintf("+from:%064x", i)
 		}
-		for query, shards := range map[string]int{words: 16, authors: 15 / int(meter.ShardCost/meter.AuthorCost), "ferry+storm+-drill": 1} {
+		const authorsPerToken = int(meter.ShardCost / meter.AuthorCost)
+		for query, shards := range map[string]int{words: 16, authors: 15 / authorsPerToken, "ferry+storm+-drill": 1} {
 			if got := admitted(newCallers(nil), http.MethodGet, "/v1/search?q="+query, "192.0.2.1:1"); got != tokenBurst/shards {
 				t.Errorf("%d searches of %d shards get in", got, shards)
 			}
