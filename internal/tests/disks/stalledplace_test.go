@@ -34,7 +34,7 @@ func TestAFrozenDiskGivesUpItsPlace(t *testing.T) {
 }
 
 func TestANetworkRecoversWhenAllItsDisksThaw(t *testing.T) {
-	InWorld(t, 12, 100, func(t *testing.T, w *World) {
+	InWorld(t, 12, 100, func(_ *testing.T, w *World) {
 		writer, expectWhole := w.Phone(), w.SaveAllOverTheRing()
 		for i, p := range w.Peers[:12] {
 			time.AfterFunc(time.Duration(i%4)*5*time.Second, func() { p.Disk.SetSyncDelay(time.Minute) })
