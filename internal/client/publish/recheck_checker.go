@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -22,8 +21,8 @@ const (
 	maxChecks, maxLooks = 8, 16
 	// longestNap bounds a sleep until some date, since timers do not count a suspend.
 	longestNap = time.Minute
-	// offlinePause follows a look that does not count.
-	offlinePause = 2 * time.Second
+	// retryPause follows a look that does not count, or cannot be noted.
+	retryPause = 2 * time.Second
 )
 
 // checker looks for the records that this peer has saved, as their plans say, and mends what it misses.
@@ -50,8 +49,10 @@ func (k *checker) run(ctx context.Context) {
 		}
 		k.underWay.Store(next.id, nil)
 		checks.Go(func() error {
-			if k.keep(ctx, next) != nil { // so it is still due
-				async.Sleep(ctx, time.Hour)
+			note := k.keep(ctx, next)
+			// Until it is noted, the look is still due, and would be made again.
+			for ctx.Err() == nil && k.publisher.Store.Update(note) != nil {
+				async.Sleep(ctx, retryPause)
 			}
 			k.underWay.Delete(next.id)
 			k.added.Raise()
@@ -90,25 +91,21 @@ func (k *checker) awaitNext(ctx context.Context) (next appointment, due bool) {
 	return next, false
 }
 
-// keep makes the look of an appointment, and notes the next.
-func (k *checker) keep(ctx context.Context, a appointment) error {
-	p := k.publisher
-	c, err := store.Read(p.Store, func(tx store.Reader) *check { return checkIn(tx, a.id) })
-	if c == nil || c.appointment(a.id) != a {
-		return cmp.Or(err, p.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, a.key()) }))
+// keep makes the look of an appointment, and returns the update that notes the next.
+func (k *checker) keep(ctx context.Context, a appointment) (note func(store.Writer) error) {
+	c := store.Peek(k.publisher.Store, func(tx store.Reader) *check { return checkIn(tx, a.id) })
+	if c == nil || c.appointment(a.id) != a { // a store that cannot be read takes no update either
+		return func(w store.Writer) error { return w.Delete(store.Meta, a.key()) }
 	}
 	if record, err := posting.Parse(c.Record); err != nil || !k.attend(ctx, c, record) {
 		c.Plan.Sites = nil
 	}
-	if ctx.Err() != nil {
-		return nil
-	}
-	return p.Store.Update(func(w store.Writer) error {
+	return func(w store.Writer) error {
 		if current := checkIn(w, a.id); current == nil || current.appointment(a.id) != a {
 			return nil
 		}
 		return c.put(w, a.id)
-	})
+	}
 }
 
 // attend looks, mends, and moves a check on. It reports whether another look is due.
@@ -116,7 +113,7 @@ func (k *checker) attend(ctx context.Context, c *check, record *posting.Record) 
 	p := k.publisher
 	findings, outcome := k.lookAtAll(ctx, record, c), unmended
 	// Counting a look that is made offline could put the next off by the clock's error.
-	for !recheck.Answered(findings) && !p.Clock.Confirmed() && async.Sleep(ctx, offlinePause) {
+	for !recheck.Answered(findings) && !p.Clock.Confirmed() && async.Sleep(ctx, retryPause) {
 		findings = k.lookAtAll(ctx, record, c)
 	}
 	if slices.Contains(slices.Collect(maps.Values(findings)), recheck.Lacking) {

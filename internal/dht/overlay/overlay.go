@@ -170,7 +170,12 @@ func (o *Overlay) Close() error {
 		o.footing.expiry.Stop()
 	}
 	o.mu.Unlock()
-	return o.save(true)
+	err := o.save(true)
+	if errors.Is(err, store.ErrFull) { // that is no worse than a crash, and must not pass for a stop with a last copy
+		o.log.Warn("cannot save the routing tables", "err", err)
+		return nil
+	}
+	return err
 }
 
 // Joined reports whether this peer has contacts to route through and the network's time.
