@@ -99,7 +99,12 @@ func TestAFounderFollowsTheGuide(t *testing.T) {
 		if printed := r.follow(greet); !strings.Contains(printed, "closed") || !strings.Contains(printed, "our house") {
 			t.Errorf("a member saw:\n%s", printed)
 		}
+	}
+	for _, r := range readers { // in a round of its own, since each export would wait for the post just before it
 		r.follow(backUp)
+		if exported := readFile(t, r.home, "posts.jsonl"); !strings.Contains(exported, "our house") {
+			t.Errorf("a member exported:\n%s", exported)
+		}
 	}
 	stranger := newUser(t, t.TempDir())
 	stranger.start("node", "--listen", "198.20.0.1:7707", "--api", "127.0.0.1:0", "--join", founderAt+":7707")
