@@ -52,13 +52,13 @@ export function showFailure(error) {
 }
 
 /** shown counts the results of every page so far, gaps says that some page lacked a shard, and isHolding that new posts are kept back. */
-export function summarize({ kind, query, shown, answer, suggestions, gaps, isHolding }) {
+export function summarize({ kind, query, shown, answer, suggestions, gaps, isHolding, isExact }) {
   const asked = [query.toLowerCase(), ...answer.shards.map(({ term }) => term)].join(" "); // the shards have the keys of usernames
   const mutedAuthors = [...new Set([...asked.matchAll(/(?<!-)from:([0-9a-f]{64})/g)].map(([, key]) => key))].filter(isMuted);
   const isAll = answer.next === null && !isHolding;
   nameMuted(shown === 0 && kind === "posts" ? mutedAuthors : []);
   suggest((shown === 0 && suggestions) || []);
-  sayForms(query, answer.query, kind === "posts" && shown === 0);
+  sayForms(query, answer.query, { isEmpty: kind === "posts" && shown === 0, isExact: kind === "posts" && isExact });
   offerList(kind === "posts" && /^from:\S+$/.test(query) ? query : "");
   const results = kind === "people" ? count(shown, "person", "people") : count(shown, "post");
   const took = `${Math.max(1, Math.round(answer.took_ms))} ms`;

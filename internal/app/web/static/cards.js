@@ -2,7 +2,7 @@
 import { deletePost } from "./compose.js";
 import { button, count, element, searchLink, setText } from "./dom.js";
 import { editPost } from "./edit.js";
-import { followKeyButton, labelFor } from "./follows.js";
+import { drawFollowButton, followKeyButton } from "./follows.js";
 import { ownerOf } from "./identity.js";
 import { isMuteList, labelLine } from "./labels.js";
 import { drawMute, mutable, muteButton } from "./mute.js";
@@ -35,7 +35,7 @@ export function renewCard(card, result) {
     setText(stamp, (time.toDateString() === new Date().toDateString() ? clock : calendar).format(time));
   }
   const [follow, vouched] = [card.querySelector(".follow-key"), card.querySelector(".vouched")];
-  if (follow) setText(follow, labelFor(card.dataset.author));
+  if (follow) drawFollowButton(follow, card.dataset.author);
   if (vouched) setText(vouched, result.followed_by ? `Followed by ${count(result.followed_by, "person", "people")} whom you follow` : "");
   if (!result.isMuted) drawAction(card, result);
   return drawMute(card);

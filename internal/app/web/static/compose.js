@@ -18,16 +18,13 @@ const tracked = new Map(); // the lines of pending posts and deletes, by the pos
 let sending = false;
 let countdown = 0;
 let doubtLine = null; // tells of a try from before a reload
-let waitingReply = null; // what the member chose to answer while the draft was about something else
+let waiting = null; // has the reply, or none, that the member chose while the draft was about something else
 
 const hasText = () => draft.value.trim() !== "";
 const isAnyInDoubt = () => kept("tries")?.length > 0;
 
 export function startCompose() {
-  byId("open-compose").addEventListener("click", () => {
-    if (!hasText() && !sending) setReply(null);
-    openCompose();
-  });
+  byId("open-compose").addEventListener("click", () => begin(null));
   byId("no-reply").addEventListener("click", () => {
     setReply(null);
     draft.focus();
@@ -36,7 +33,7 @@ export function startCompose() {
   byId("post-as").addEventListener("change", ({ target }) => {
     setAuthor(shownIn(target));
     choose(target.value);
-    if (!waitingReply && !isAnyInDoubt()) setText(byId("compose-error"), "");
+    if (!waiting && !isAnyInDoubt()) setText(byId("compose-error"), "");
     drawControls();
   });
   draft.value = kept("draft") ?? "";
@@ -69,18 +66,18 @@ function setDraft(text) {
     doubtLine?.show("unconfirmed", notConfirmed);
     doubtLine = null;
   }
-  if (!waitingReply) setText(byId("compose-error"), "");
+  if (!waiting) setText(byId("compose-error"), "");
   drawControls();
 }
 
 /** Once nothing is left of the earlier draft, the new text answers the post that was chosen last. */
 function takeWaitingReply() {
-  if (waitingReply) setReply(waitingReply);
+  if (waiting) setReply(waiting.reply);
 }
 
 /** reply is null, or the draft's labels and what it is about. */
 function setReply(reply) {
-  waitingReply = null;
+  waiting = null;
   keep("draft-reply", reply);
   drawControls();
 }
@@ -114,13 +111,16 @@ function showWaitingDraft(label) {
 }
 
 /** Opens the draft as an answer to a post with this text. */
-export function replyTo(about, labels) {
-  if (hasText() && !hasLabels(labels)) {
-    holdDraft("This is your unsent draft from before. Post it first, or replace it with your new reply.");
-    waitingReply = { about, labels };
+export const replyTo = (about, labels) => begin({ about, labels });
+
+/** @param {{about: string, labels: string[]} | null} reply */
+function begin(reply) {
+  if (hasText() && !sending && !hasLabels(reply?.labels)) {
+    holdDraft(`This is your unsent draft from before. Post it first, or replace it with your new ${reply ? "reply" : "post"}.`);
+    waiting = { reply };
     return;
   }
-  if (!sending) setReply({ about, labels });
+  if (!sending) setReply(reply);
   openCompose();
 }
 
@@ -155,7 +155,7 @@ async function nameParent(labels) {
 const author = () => (hasText() && kept("draft-author")) || chosenIdentity();
 
 function openCompose(identity = author()) {
-  waitingReply = null;
+  waiting = null;
   if (!isAnyInDoubt()) setText(byId("compose-error"), "");
   drawChoice(byId("post-as"), identity);
   setAuthor(shownIn(byId("post-as")));

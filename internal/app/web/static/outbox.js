@@ -1,8 +1,9 @@
 // Knows which writes the peer has taken on and not yet saved, and sends an "outbox" event whenever it has asked.
 import { call } from "./api.js";
 import { notePendingDeletes } from "./deleted.js";
+import { keep, kept } from "./kept.js";
 
-/** @typedef {{id: string, kind: string}} Write */
+/** @typedef {{id: string, kind: string, text?: string, labels?: string[]}} Write */
 
 /** @type {Write[]} */
 let writes = [];
@@ -18,6 +19,18 @@ export const isAnyDeletePending = () => writes.some(({ kind, waiting }) => kind 
 
 /** The id of the post that a pending post or delete is about. @param {Write} write */
 export const postOf = ({ id }) => id.replace(/\.again$/, "");
+
+/** Says what some pending writes are for, where they do not show it. @param {string[]} ids @param {string} name */
+export function nameWrites(ids, name) {
+  const others = (kept("write-names") ?? []).filter(([id]) => writes.some((write) => write.id === id));
+  keep("write-names", [...others, ...ids.map((id) => [id, name])]);
+  document.dispatchEvent(new Event("outbox"));
+}
+
+const lists = { "has:follows": "A change to whom you follow", "has:mutes": "A change to your public list of mutes" };
+
+/** What a write to a list is for, or nothing for another write. @param {Write} write @returns {string | undefined} */
+export const listChangeOf = ({ id, labels = [] }) => new Map(kept("write-names")).get(id) ?? labels.map((label) => lists[label]).find(Boolean);
 
 export async function loadPending() {
   const turn = ++asked;

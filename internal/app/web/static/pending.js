@@ -6,7 +6,7 @@ import { noteCancelledDelete } from "./deleted.js";
 import { arrange, button, byId, count, element, setText, showError, unlessDoubled } from "./dom.js";
 import { keep, kept } from "./kept.js";
 import { fingerprint } from "./names.js";
-import { allPending, loadPending, pendingWrites, postOf } from "./outbox.js";
+import { allPending, listChangeOf, loadPending, pendingWrites, postOf } from "./outbox.js";
 import { editButton } from "./profile.js";
 
 const kinds = { post: "Post", edit: "Edit", delete: "Delete", profile: "Profile", purge: "Deletes" };
@@ -41,6 +41,7 @@ export function startPending() {
     byId("pending-dialog").showModal();
     draw();
   });
+  draw();
 }
 
 function draw() {
@@ -49,7 +50,7 @@ function draw() {
   setText(byId("open-pending"), `${writes.length} pending`);
   if (!byId("pending-dialog").open) return;
   byId("none-pending").hidden = writes.length > 0;
-  const sayings = writes.map(({ id, kind, waiting, held, cancellable }) => [id, kind, waiting, held, cancellable].join());
+  const sayings = writes.map((write) => [write.id, write.kind, write.waiting, write.held, write.cancellable, describe(write)].join());
   rows = new Map(writes.map((write, i) => [sayings[i], rows.get(sayings[i]) ?? row(write)]));
   arrange(byId("pending"), [...rows.values()], byId("close-pending"));
 }
@@ -59,7 +60,7 @@ function row(write) {
   return element("li", { tabindex: -1 },
     element("span", { class: "about" },
       element("span", { class: "text", dir: "auto" }, describe(write)),
-      element("span", { class: "detail" }, `${kinds[kind]} by ${as || fingerprint(key)}, ${moment.format(new Date(since))}; ${(kind === "edit" && editHolds[held]) || (holds[held] ?? waits[waiting])}`)),
+      element("span", { class: "detail" }, `${listChangeOf(write) ? "List" : kinds[kind]} by ${as || fingerprint(key)}, ${moment.format(new Date(since))}; ${(kind === "edit" && editHolds[held]) || (holds[held] ?? waits[waiting])}`)),
     ...(held ? [button(confirmations[kind], unlessDoubled(() => confirm(write)))] : []),
     write.cancellable ? button("Cancel", unlessDoubled(() => cancel(write))) : element("span", { class: "detail" }, "Already sent"));
 }
@@ -76,11 +77,11 @@ async function confirm({ id }) {
 
 const isRemoval = ({ profile, sets }) => !profile.username && sets?.includes("username");
 
-function describe({ id, kind, text, profile, sets, import: name }) {
+function describe({ id, kind, text, labels, profile, sets, import: name }) {
   if (kind === "purge") return name ? `The posts of the import “${name}”` : "All posts";
   if (profile && isRemoval({ profile, sets })) return "No profile";
   if (profile) return [profile.username && `@${profile.username}`, profile.display_name, profile.bio].filter(Boolean).join(" · ");
-  return text || id;
+  return text || listChangeOf({ id, labels }) || id;
 }
 
 async function cancel(write) {
@@ -107,7 +108,7 @@ function lineFor(write) {
   const line = addActivity(describe(write), () => keep("taken-back", others()));
   const identity = { name: write.as || write.key, key: write.key, isOwn: !write.as };
   let action = null;
-  if (write.kind === "post") action = draftButton("Edit again", line, identity, write);
+  if (write.kind === "post" && !listChangeOf(write)) action = draftButton("Edit again", line, identity, write);
   // The other fields are the version's before, which may have changed since.
   const named = (write.sets ?? []).map((field) => [field, write.profile[field] ?? ""]);
   if (named.length > 0 && !isRemoval(write)) action = editButton(line, identity, Object.fromEntries(named));
@@ -129,7 +130,7 @@ const cancelNotes = {
 function tellOfCancel(write, state) {
   const line = lineFor(write);
   if (state === "recalled") return line.show("cancelled", "This peer has stopped waiting. If the post ever comes, the network still deletes it.");
-  if (state !== "pending") return line.show("cancelled", cancelNotes[write.kind]);
+  if (state !== "pending") return line.show("cancelled", cancelNotes[listChangeOf(write) ? "profile" : write.kind]);
   line.show("pending", `It had partly gone out, so others may read it until its delete is saved. ${pendingNote}`);
   line.whilePending(async () => {
     await loadPending();

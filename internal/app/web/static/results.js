@@ -365,7 +365,7 @@ export class Results {
       arrange(list, [...this.#cards.values()], byId("summary"));
       if (this.#failure) showFailure(this.#failure);
       else if (this.#isVeiled) clearAccount();
-      else summarize({ kind, query: this.query, shown: shown.length, answer: this.#answer, suggestions: this.#suggestions, gaps: this.#gaps, isHolding: held > 0 || this.#overgrown });
+      else summarize({ kind, query: this.query, shown: shown.length, answer: this.#answer, suggestions: this.#suggestions, gaps: this.#gaps, isHolding: held > 0 || this.#overgrown, isExact: this.isExact });
     });
     offer(byId("newer"), this.#overgrown ? "Show new posts" : held > 0 && `Show ${count(held, "new post")}`);
     if (this.#failure) offer(byId("more"), this.#failure.code !== "invalid" && "Try again");

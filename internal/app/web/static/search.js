@@ -1,6 +1,8 @@
 // The search box and the address: searches as the member types, and takes Back to where they were.
 import { clearAccount } from "./account.js";
+import { postIn } from "./cards.js";
 import { byId, repeat } from "./dom.js";
+import { queryIn } from "./follows.js";
 import { renewEveryMs, renewNamesInView } from "./names.js";
 import { Results } from "./results.js";
 import { Thread, threadIn } from "./thread.js";
@@ -27,6 +29,8 @@ let startedWithAt = false;
 let kindBeforeAt = "posts";
 let today = new Date().toDateString();
 
+const typedQuery = () => queryIn(input.value.trim(), form.elements.kind.value);
+
 export function startSearch() {
   // An input method's unfinished characters are no query yet.
   input.addEventListener("input", (event) => event.isComposing || typed());
@@ -40,7 +44,7 @@ export function startSearch() {
     radio.addEventListener("change", () => {
       const before = aside;
       [kindBeforeAt, aside] = [radio.value, current];
-      search(before?.kind === radio.value && before.query === input.value.trim() ? before : undefined);
+      search(before?.kind === radio.value && before.query === typedQuery() ? before : undefined);
     });
   }
   byId("more").addEventListener("click", () => current.more());
@@ -82,7 +86,7 @@ function typed() {
 
 /** Another search gets an entry in the history. Typing on, and mending a slip at once, are the same search. */
 function searchTyped() {
-  const [before, query] = [current?.query ?? "", input.value.trim()];
+  const [before, query] = [current?.query ?? "", typedQuery()];
   const isReplaced = query !== "" && query[0] !== before[0];
   const isAnother = isSubmitted || (!query.startsWith(before) && (isReplaced || Date.now() - shownAt >= readingMs));
   if (before && query !== before && isAnother) history.pushState(null, "");
@@ -112,16 +116,19 @@ function search(visited) {
   [shownAt, isSubmitted] = [Date.now(), false];
   current?.leave();
   const kind = form.elements.kind.value;
-  const query = input.value.trim();
+  const query = typedQuery();
   const visit = history.state ?? Math.random();
   const isExact = query === exact;
+  if (!isExact) exact = null;
+  const isThread = kind === "posts" && threadIn(query);
   const address = new URLSearchParams({ [kind]: query, ...(isExact && { exact: true }) });
   history.replaceState(visit, "", query ? `#${address}` : location.pathname);
   input.placeholder = hints[kind];
   byId("live-switch").hidden = kind !== "posts";
+  byId("circle-switch").hidden = kind !== "posts" || Boolean(isThread || postIn(query));
   byId("tips").hidden = query !== "";
   byId("more").hidden = byId("newer").hidden = true;
-  current = visited ?? (query ? new (kind === "posts" && threadIn(query) ? Thread : Results)(kind, query, isExact) : null);
+  current = visited ?? (query ? new (isThread ? Thread : Results)(kind, query, isExact) : null);
   visits.delete(visit);
   visits.set(visit, current);
   if (visits.size > maxVisits) visits.delete(visits.keys().next().value);

@@ -116,9 +116,15 @@ export class Thread {
     read.gaps ||= !hasFirst;
     // A reply must not be able to draw a stranger's post into the thread by naming it as its parent.
     const belongs = (post) => [labelValue(post, "root"), labelValue(post, "reply")].includes(this.#first);
-    const wanted = new Set([this.#opened, ...[...read.posts.values()].map((post) => labelValue(post, "reply"))]);
-    const lacking = [...wanted].filter((id) => id && id !== this.#first && !read.posts.has(id));
-    await Promise.allSettled(lacking.slice(0, maxLookups).map((id) => lookUp(id, belongs)));
+    const lacks = (id) => id && id !== this.#first && !read.posts.has(id);
+    const parentOf = (id) => read.posts.has(id) && labelValue(read.posts.get(id), "reply");
+    const lacking = [...new Set([...read.posts.keys()].map(parentOf))].filter(lacks);
+    const climb = async () => {
+      for (let [id, steps] = [this.#opened, 0]; id && steps < maxLookups; id = parentOf(id), steps++) {
+        if (lacks(id)) await lookUp(id, belongs);
+      }
+    };
+    await Promise.allSettled([climb(), ...lacking.slice(0, maxLookups).map((id) => lookUp(id, belongs))]);
     return read;
   }
 
@@ -177,7 +183,9 @@ export class Thread {
     if (!this.#answer && !this.#failure) return;
     const posts = [...this.#posts.values()].filter(({ id }) => !isDeleted(id)).sort((a, b) => Date.parse(a.time) - Date.parse(b.time));
     // Until the earlier replies are read, most parents are among those, and their stand-ins would fill the list.
-    const parents = this.#answer?.next ? new Map([...this.#parents].filter(([, id]) => this.#posts.has(id))) : this.#parents;
+    const above = new Set(); // the opened post's own line is whole, as far as it is known
+    for (let id = this.#opened; id && !above.has(id); id = this.#parents.get(id)) above.add(id);
+    const parents = this.#answer?.next ? new Map([...this.#parents].filter(([, id]) => this.#posts.has(id) || above.has(id))) : this.#parents;
     const rows = posts.length > 0 ? treeOf(this.#first, posts.map(({ id }) => id), parents) : [];
     this.#cards = new Map(rows.map((row) => [row.id, this.#cardOf(row)]));
     list.classList.remove("veiled");
