@@ -31,17 +31,25 @@ func (j *job) repostIfUntold() error {
 }
 
 func (j *job) mayBeDatedEarly() bool {
-	date := j.record.ID.Time()
+	date, read := j.record.ID.Time(), time.UnixMicro(j.Accepted)
+	wasBehind := date.Sub(read) > posting.ClockSlack // the last time that the peer had heard
+	if read.After(date) {
+		date = read // a pause within the request is no error of the clock
+	}
 	if j.Taken.Run == j.run {
 		made, _ := j.dateOf(j.Taken)
-		latest := made.Add(j.Clock.Stepped() - j.Taken.Stepped) // if the steps have only put the clock right
-		return latest.Sub(date) > posting.ClockSlack
+		if !j.Clock.WasRightBy(j.Taken.Elapsed) { // its steps may have only put it right
+			made = made.Add(j.Clock.Stepped() - j.Taken.Stepped)
+		}
+		return made.Sub(date) > slackAfter(j.since(j.Taken))
 	}
 	// After a restart there is only the clock's present error to go by.
-	read := time.UnixMicro(j.Accepted)
-	made := read.Add(-j.Clock.Skew())
-	if date.Sub(read) > posting.ClockSlack { // the clock was behind the last time that the peer had heard
+	made, now := read.Add(-j.Clock.Skew()), j.Verifier.Now()
+	if wasBehind {
 		return made.Sub(date).Abs() > posting.ClockSlack
 	}
-	return made.Sub(date) > posting.ClockSlack && made.Before(j.Verifier.Now())
+	return made.Sub(date) > slackAfter(now.Sub(made)) && made.Before(now)
 }
+
+// slackAfter allows for the drift of a clock that was right some time ago: up to 100 parts in a million.
+func slackAfter(wait time.Duration) time.Duration { return posting.ClockSlack + wait/10_000 }

@@ -47,6 +47,7 @@ type Clock struct {
 	slept     time.Duration // asleep, as of its last jump
 	readAt    time.Duration // the monotonic time of the last reading
 	ran       time.Duration // the running time until then
+	rightFrom time.Duration // Elapsed when the wall clock was first found right since it was last found wrong, or 0
 	samples   []sample      // oldest first, one a peer
 	low, high time.Duration // the middle offsets of the samples; equal if their number is odd
 	members   float64       // the size of the network
@@ -213,6 +214,22 @@ func (c *Clock) Observe(peer [32]byte, stands standing.Level, wall time.Time, ro
 	}
 	slices.Sort(offsets)
 	c.low, c.high = offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
+	switch {
+	case !c.confirmed(own):
+	case c.skew(own).Abs() > tolerance:
+		c.rightFrom = 0
+	case c.rightFrom == 0:
+		c.rightFrom = origin + mono + c.gaps
+	}
+}
+
+// WasRightBy reports whether the wall clock was confirmed to be right by a reading of Elapsed, and has since been
+// neither set back nor found wrong. Such a clock was not slow then, so its steps forward are no corrections.
+func (c *Clock) WasRightBy(elapsed time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.read()
+	return c.rightFrom != 0 && c.rightFrom <= elapsed
 }
 
 // Confirmed reports whether Now rests on more than one clock's word, and on more than the few that may share this
@@ -221,6 +238,10 @@ func (c *Clock) Confirmed() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	_, own := c.read()
+	return c.confirmed(own)
+}
+
+func (c *Clock) confirmed(own time.Duration) bool {
 	witnesses := 0
 	for _, s := range c.samples {
 		if s.stands != standing.CutOff && !s.setAside {
@@ -281,7 +302,9 @@ func (c *Clock) read() (mono, offset time.Duration) {
 	}
 	offset = time.Duration(wall.UnixNano()) - mono
 	if jump := offset - c.offset; jump.Abs() >= minGap {
-		c.gaps += max(jump, 0)
+		if c.gaps += max(jump, 0); jump < -tolerance {
+			c.rightFrom = 0
+		}
 		c.offset = offset
 		c.catchUp()
 	}

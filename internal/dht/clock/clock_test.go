@@ -220,3 +220,20 @@ func TestOnePeerThatJumpedAlikeConfirmsNoTime(t *testing.T) {
 		}
 	})
 }
+
+func TestAClockWasRightFromItsConfirmationUntilItIsSetBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, slow := newDevice(0), newDevice(-time.Hour)
+		before := d.Elapsed()
+		time.Sleep(time.Second)
+		d.hear(0, 0, 0)
+		slow.hear(0, 0, 0)
+		after := d.Elapsed()
+		if d.off = time.Hour; d.WasRightBy(before) || !d.WasRightBy(after) || slow.WasRightBy(after) {
+			t.Error("only a clock that has been confirmed was right")
+		}
+		if d.off = -time.Hour; d.WasRightBy(after) {
+			t.Error("a clock that has been set back may be slow")
+		}
+	})
+}

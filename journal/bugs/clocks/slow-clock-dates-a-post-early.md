@@ -10,7 +10,7 @@
 
 | Since the post | It is held if |
 |---|---|
-| The peer has run on | The time that has passed puts it later than its date. Steps of the clock count as putting it right. |
+| The peer has run on | The time that has passed puts it later than its date. Steps of the clock count as putting it right, [unless it was known to be right](right-clock-holds-a-post.md). |
 | The peer has restarted | The clock's present error puts it later. Or the clock was then behind the last time that the peer had heard, and its present error does not explain the date. |
 
 The new post has the true date, with a fast clock too, unless a restart or a step has hidden that. If the post's request has not been answered yet, nobody has its id, and it is made anew with no question.
