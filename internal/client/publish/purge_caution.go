@@ -73,8 +73,8 @@ func (c caution) overtakenBy(version uint64) caution {
 	return c
 }
 
-// madeElsewhere takes in that the network has the write, so that it was not cancelled.
+// madeElsewhere takes in that the network has the write, so that it was not cancelled, and keeps its date.
 func (c caution) madeElsewhere() caution {
-	c.Copied, c.Lost = false, false
+	c.Copied, c.Lost, c.Early = false, false, false
 	return c
 }

@@ -139,7 +139,8 @@ func (j *job) lookForAnswer() (final bool) {
 	case found != nil && found.Kind == posting.Tombstone:
 		j.meet([]*posting.Record{found})
 		return j.changeCaution(func(caution) caution { return caution{} }) == nil
-	case isMade && (j.caution.Load().Copied || j.caution.Load().Lost):
+	case isMade && *j.caution.Load() != j.caution.Load().madeElsewhere():
+		j.Guessed = j.Guessed && !j.record.IsOriginal() // after a restart it is held again, until the next look
 		return j.changeCaution(caution.madeElsewhere) == nil
 	}
 	j.unmade.CompareAndSwap(false, sure)

@@ -57,7 +57,8 @@ func (p *Publisher) isAhead(r *posting.Record) bool {
 // needsRepost reports whether the job's post is held, and cannot go out as it is.
 func (j *job) needsRepost() bool {
 	c := j.caution.Load()
-	return c.Early || j.isAhead(j.record) || j.record.Kind == posting.Post && c.Met.Covers(j.record.ID)
+	isEarly := c.Early && !j.mayBeMade() // or else it is held anew, once the network has been asked
+	return isEarly || j.isAhead(j.record) || j.record.Kind == posting.Post && c.Met.Covers(j.record.ID)
 }
 
 // repost ends the job in favour of one for a post with the same content that can go out. It needs the lock of fate.

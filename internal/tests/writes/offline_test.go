@@ -119,3 +119,24 @@ func TestARestoredBackupHoldsTheWritesThatWereCancelled(t *testing.T) {
 		w.ExpectShown("regret", post)
 	})
 }
+
+// The original has saved the post, and the clock is slow only after the restore.
+func TestARestoredBackupDoesNotDoubleAPostThatItDatesEarly(t *testing.T) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+		phone := w.Phone()
+		w.Save(phone, api.Draft{Text: "calm"})
+		w.RestartOffline(phone, 0)
+		post := w.Pend(phone, api.Draft{Text: "storm"})
+		restore := w.BackUp(phone)
+		Offline(phone, false)
+		w.Drain(phone)
+		time.Sleep(time.Minute)
+		Offline(phone, true)
+		restore()
+		w.RestartOffline(phone, -30*time.Second)
+		Offline(phone, false)
+		time.Sleep(time.Minute)
+		w.ExpectListed(phone)
+		w.ExpectShown("storm", post)
+	})
+}
