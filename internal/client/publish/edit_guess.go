@@ -180,8 +180,8 @@ func (j *job) holdIfContested(r report) report {
 	}
 	versions := r.met
 	if r.admission != nil {
-		found, sure := j.Find(j.ctx, shard.Author(j.record.Author, shard.Posts), j.record.ID)
-		if found == nil && !sure {
+		found, told := j.networksVersion()
+		if !told {
 			return report{err: errAgain}
 		}
 		versions = []*posting.Record{found}
@@ -195,6 +195,19 @@ func (j *job) holdIfContested(r report) report {
 	}
 	j.Former = append(j.Former, versions[i].Raw) // so that a confirm answers for it
 	return report{err: cmp.Or(j.save(), errAgain)}
+}
+
+// networksVersion asks the terms if the author's shard may have lost the post. A retraction there tells only that
+// there is a later edit.
+func (j *job) networksVersion() (found *posting.Record, told bool) {
+	found, completeness := j.Locate(j.ctx, shard.Author(j.record.Author, shard.Posts), j.record.ID)
+	if found != nil || completeness.IsWhole() || !completeness.IsAnswered() {
+		return found, found != nil || completeness.IsWhole()
+	}
+	known := j.newestFormer(nil)
+	found = j.traceOf(j.ctx, known)
+	isHidden := found != nil && found.IsRetraction() && found.Supersedes(known)
+	return found, !isHidden || !completeness.Waits()
 }
 
 func (j *job) isContestedBy(other *posting.Record) bool {

@@ -78,8 +78,11 @@ func (r *Reader) Locate(ctx context.Context, home shard.Shard, id posting.ID) (*
 	ctx, cancel := r.patiently(ctx, stride{})
 	defer cancel()
 	found, covered := r.find(ctx, home, id)
-	if !covered.whole() {
+	switch {
+	case !covered.finished:
 		return found, wire.Completeness{}
+	case !covered.whole():
+		return found, wire.InDoubt()
 	}
 	return found, wire.AllBut(covered.gap)
 }

@@ -11,7 +11,15 @@ import (
 type Completeness struct {
 	known bool
 	gap   Gap
+	// doubted tells a flagged answer from none.
+	doubted bool
 }
+
+// InDoubt is that of an answer which may lack anything.
+func InDoubt() Completeness { return Completeness{doubted: true} }
+
+// IsAnswered reports whether a quorum has answered, flagged or not.
+func (c Completeness) IsAnswered() bool { return c.known || c.doubted }
 
 // CompletenessOf returns what a history shows of a copy that has a lease.
 func CompletenessOf(h *lease.History) Completeness {
@@ -21,15 +29,15 @@ func CompletenessOf(h *lease.History) Completeness {
 	}
 	switch until := h.GapUntil(); {
 	case h.Partial() && until != 0:
-		return Completeness{true, Gap{Until: max(lostUntil, until), Kind: GapUnreachable}}
+		return Completeness{known: true, gap: Gap{Until: max(lostUntil, until), Kind: GapUnreachable}}
 	case h.Partial() || !h.Rooted:
 		return Completeness{}
 	case lostUntil == 0:
 		return Completeness{known: true}
 	case h.Loss.State == lease.Accepted:
-		return Completeness{true, Gap{Until: lostUntil, Kind: GapAccepted}}
+		return Completeness{known: true, gap: Gap{Until: lostUntil, Kind: GapAccepted}}
 	}
-	return Completeness{true, Gap{Until: lostUntil, Kind: GapLost}}
+	return Completeness{known: true, gap: Gap{Until: lostUntil, Kind: GapLost}}
 }
 
 // IsWhole reports whether the copy lacks no saved write. Only then may it stand in for another.

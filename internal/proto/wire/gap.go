@@ -29,7 +29,7 @@ func (p *Page) IsUndated() bool { return p.Partial && p.Gap.Kind != GapUnreachab
 func (p *Page) MayLack() bool { return p.Partial || p.Gap.Kind > GapAccepted }
 
 // AllBut returns the completeness of a listing that enough holders have vouched for, with the gap that they name.
-func AllBut(gap Gap) Completeness { return Completeness{true, gap} }
+func AllBut(gap Gap) Completeness { return Completeness{known: true, gap: gap} }
 
 // HasLoss reports whether a copy has stopped waiting for something that it lacks. Other shards may still show that.
 func (c Completeness) HasLoss() bool { return !c.Waits() && !c.IsWhole() }
