@@ -288,15 +288,12 @@ func (v *subscriptions) note(ctx context.Context, got Changes) {
 	for _, id := range got.IDs {
 		v.noteHint(hintKey{id: id})
 	}
+	for _, edit := range got.Edits {
+		v.noteHint(hintKey{edit.ID, true})
+	}
 	for _, tombstone := range got.Tombstones {
-		switch tombstone.Action() {
-		case posting.Retraction:
-			v.noteHint(hintKey{tombstone.ID, true})
-		case posting.Delete:
-			if v.hasRoom() {
-				v.heard.deleted = append(v.heard.deleted, tombstone.ID)
-			}
-		case posting.Original, posting.Edit, posting.Cutoff, posting.NoAction:
+		if tombstone.Action() == posting.Delete && v.hasRoom() {
+			v.heard.deleted = append(v.heard.deleted, tombstone.ID)
 		}
 	}
 	if v.heard.gap = v.heard.gap || !got.GapUpTo.IsZero(); got.tipless {

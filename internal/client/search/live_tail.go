@@ -49,8 +49,9 @@ type tipper struct {
 
 // Changes are what a turn of a Tail has brought. Some may have come before.
 type Changes struct {
-	// IDs are as in wire.Watching, and Tombstones are verified.
+	// IDs and Edits are as in wire.Watching, and Tombstones are verified.
 	IDs        []posting.ID
+	Edits      []wire.Edited
 	Tombstones []*posting.Record
 	// GapUpTo, if set, is a time up to which two of the logs may have left changes out.
 	GapUpTo time.Time
@@ -201,17 +202,18 @@ func (t *Tail) take(reply *wire.Watching, got *Changes) bool {
 	isOdd := func(h shard.Handover) bool { // a relay's log has its lanes' changes in it
 		return t.fromRelays || h.Width == 0 || h.Width > wire.MaxWatchedWidth || !t.request.Shard.Allows(h)
 	}
-	if len(reply.IDs) > wire.MaxChangedIDs || len(reply.Tombstones) > wire.MaxChangedTombstones ||
+	if len(reply.IDs) > wire.MaxChangedIDs || len(reply.Tombstones)+len(reply.Edits) > wire.MaxChangedTombstones ||
 		len(reply.Lanes) > wire.MaxWatchedEpochs || slices.ContainsFunc(reply.Lanes, isOdd) {
 		return false
 	}
 	for _, raw := range reply.Tombstones {
 		record, err := t.Verifier.Open(raw)
-		if err != nil || record.Kind != posting.Tombstone {
+		if err != nil || !record.IsDelete() {
 			return false
 		}
 		got.Tombstones = append(got.Tombstones, record)
 	}
+	got.Edits = append(got.Edits, reply.Edits...)
 	got.IDs, got.tipless = append(got.IDs, reply.IDs...), got.tipless || reply.Tipless
 	return true
 }

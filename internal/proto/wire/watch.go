@@ -41,7 +41,7 @@ const (
 	LateAfter = 2 * time.Second
 	// MaxChangedIDs keeps a list of changes within one message.
 	MaxChangedIDs = 640
-	// MaxChangedTombstones does so too.
+	// MaxChangedTombstones does so too. It counts deletes and edits, which are both short.
 	MaxChangedTombstones = 160
 	// MaxWatchedWidth is the most lanes of an epoch whose logs are read. Any more have too many deletes to list.
 	MaxWatchedWidth = 4
@@ -92,8 +92,10 @@ const (
 type Watching struct {
 	State WatchState `cbor:"1,keyasint,omitzero"`
 	// IDs are those of the posts that have come. A zero one stands for any other change, such as a hand-over.
-	IDs        []posting.ID `cbor:"2,keyasint,omitzero"`
-	Tombstones [][]byte     `cbor:"3,keyasint,omitzero"`
+	IDs []posting.ID `cbor:"2,keyasint,omitzero"`
+	// Tombstones are deletes. A retraction can be as long as its edit, so Edits stand for those.
+	Tombstones [][]byte `cbor:"3,keyasint,omitzero"`
+	Edits      []Edited `cbor:"8,keyasint,omitzero"`
 	// Lacks is how many of the oldest seconds may have had changes that are not listed.
 	Lacks uint16 `cbor:"4,keyasint,omitzero"`
 	// Lanes are a home's latest widths, whose lanes have the changes of their epochs in their own logs.
@@ -104,9 +106,16 @@ type Watching struct {
 	Tipless bool `cbor:"6,keyasint,omitzero"`
 }
 
+// Edited names an edit, which is a reason to read its post again.
+type Edited struct {
+	_        struct{} `cbor:",toarray"`
+	ID       posting.ID
+	Revision posting.Revision
+}
+
 // IsFull reports whether the next change may not fit.
 func (w *Watching) IsFull() bool {
-	return len(w.IDs) >= MaxChangedIDs || len(w.Tombstones) >= MaxChangedTombstones
+	return len(w.IDs) >= MaxChangedIDs || len(w.Tombstones)+len(w.Edits) >= MaxChangedTombstones
 }
 
 // EndAt notes that changes of some age and older are not listed, although the request may go further back.

@@ -33,11 +33,11 @@ const (
 	maxLogged         = 2048
 )
 
-// changeKey names a late post or its tombstone.
+// changeKey names a late post, its delete or an edit of it.
 type changeKey struct {
 	id      posting.ID
 	deleted bool
-	// revision tells retractions apart.
+	// revision is set for an edit.
 	revision posting.Revision
 }
 
@@ -81,7 +81,10 @@ func (l *changeLog) add(got search.Changes, handed uint64, heardAt, now time.Tim
 		}
 	}
 	for _, tombstone := range got.Tombstones {
-		push(changeKey{tombstone.ID, true, tombstone.Revision}, tombstone.Raw)
+		push(changeKey{id: tombstone.ID, deleted: true}, tombstone.Raw)
+	}
+	for _, edit := range got.Edits {
+		push(changeKey{id: edit.ID, revision: edit.Revision}, nil)
 	}
 	if l.handed, l.heardAt = handed, heardAt; got.GapUpTo.After(l.since) {
 		l.since = got.GapUpTo
@@ -112,6 +115,8 @@ func (l *changeLog) list(request *wire.Watch, now time.Time) wire.Watching {
 			return reply
 		case c.deleted:
 			reply.Tombstones = append(reply.Tombstones, c.tombstone)
+		case c.revision != posting.Revision{}:
+			reply.Edits = append(reply.Edits, wire.Edited{ID: c.id, Revision: c.revision})
 		default:
 			reply.IDs = append(reply.IDs, c.id)
 		}
@@ -220,6 +225,7 @@ func joinTurns(turns []logTurn) logTurn {
 	all := turns[0]
 	for _, turn := range turns[1:] {
 		all.IDs, all.Tombstones = append(all.IDs, turn.IDs...), append(all.Tombstones, turn.Tombstones...)
+		all.Edits = append(all.Edits, turn.Edits...)
 		all.GapUpTo = slices.MaxFunc([]time.Time{all.GapUpTo, turn.GapUpTo}, time.Time.Compare)
 		all.heardAt = slices.MinFunc([]time.Time{all.heardAt, turn.heardAt}, time.Time.Compare)
 		all.handed = max(all.handed, turn.handed)

@@ -9,6 +9,18 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
+func TestARelaysLogListsEachEditOfAPostOnce(t *testing.T) {
+	now, id := time.Now(), posting.FirstAt(1)
+	log, edits := newChangeLog(now), []wire.Edited{{ID: id, Revision: posting.Revision{1}}, {ID: id, Revision: posting.Revision{2}}}
+	for range 2 {
+		turns := []logTurn{{Changes: search.Changes{Edits: edits[:1]}}, {Changes: search.Changes{Edits: edits[1:]}}}
+		log.add(joinTurns(turns).Changes, 0, now, now)
+	}
+	if got := log.list(&wire.Watch{Seconds: 1}, now); len(got.Edits) != 2 || len(got.IDs) > 0 {
+		t.Errorf("it lists %+v", got)
+	}
+}
+
 func TestARelaysLogListsEachChangeOnceOrSaysWhatItLacks(t *testing.T) {
 	now := time.Now()
 	log, next := newChangeLog(now.Add(-time.Minute)), uint64(0)

@@ -137,7 +137,9 @@ func (p *relayPage) answer(read *wire.Read) wire.Page {
 		}
 	}
 	for _, tombstone := range p.Tombstones[:min(len(p.Tombstones), wire.FewShadows)] {
-		reply.Records = append(reply.Records, tombstone.Raw)
+		if size += len(tombstone.Raw); tombstone.IsDelete() || size <= wire.MaxPageBytes { // a retraction may be long
+			reply.Records = append(reply.Records, tombstone.Raw)
+		}
 	}
 	return reply
 }

@@ -32,6 +32,23 @@ func pageOf(first, n int) *relayPage {
 	return page
 }
 
+func TestAPageOfLongPostsHasRoomForDeletesAndNoneForLongRetractions(t *testing.T) {
+	var long []rune
+	for char := range rune(450) {
+		long = append(long, '一'+char)
+	}
+	page := &relayPage{}
+	for _, short := range pageOf(0, hot.UsualPage).Matches {
+		edit, _ := alice.Edit(short, noon, string(long)) // the text is valid
+		page.Matches, page.Tombstones = append(page.Matches, edit), append(page.Tombstones, edit.Retraction())
+	}
+	page.Tombstones[1], _ = alice.Tombstone(page.Matches[0].ID)
+	got := page.answer(&wire.Read{High: shard.Top(), Limit: hot.UsualPage}).Records
+	if len(got) != hot.UsualPage+1 || !bytes.Equal(got[hot.UsualPage], page.Tombstones[1].Raw) {
+		t.Errorf("it has %d records", len(got))
+	}
+}
+
 func TestALaterPageIsSplicedFromSeveralTicksWhileThatProvesItself(t *testing.T) {
 	pages, all := []*relayPage{pageOf(0, 22), pageOf(15, 20), pageOf(30, 15)}, pageOf(0, 45).Matches
 	read := &wire.Read{Shard: shard.Word("storm").Shard, High: all[20].ID, Limit: hot.UsualPage}

@@ -105,16 +105,14 @@ func (r *Replica) listChanges(
 	return err
 }
 
-// listChange adds a tombstone, an edit's retraction and, if posts are wanted, the ID of a match.
+// listChange adds a delete, an edit and, if posts are wanted, the ID of a match.
 func listChange(reply *wire.Watching, matcher *shard.Matcher, id posting.ID, value shard.Value, posts bool) text.Work {
-	switch {
+	switch raw := value.Record(); {
 	case !matcher.Concerns(id):
-	case posting.KindOf(value.Record()) == posting.Tombstone:
-		reply.Tombstones = append(reply.Tombstones, bytes.Clone(value.Record()))
-	case posting.IsEdit(value.Record()): // a stream may have given an earlier version
-		if edit, err := posting.Parse(value.Record()); err == nil {
-			reply.Tombstones = append(reply.Tombstones, edit.Retraction().Raw)
-		}
+	case posting.KindOf(raw) == posting.Tombstone:
+		listDisplacing(reply, raw)
+	case posting.IsEdit(raw): // a stream may have given an earlier version
+		listDisplacing(reply, raw)
 		fallthrough
 	case posts:
 		matches, spent := matcher.WeighStored(value)
@@ -124,6 +122,17 @@ func listChange(reply *wire.Watching, matcher *shard.Matcher, id posting.ID, val
 		return entryWork + spent
 	}
 	return 0
+}
+
+// listDisplacing adds a delete in full, and names an edit or its retraction.
+func listDisplacing(reply *wire.Watching, raw []byte) {
+	switch record, err := posting.Parse(raw); {
+	case err != nil:
+	case record.IsDelete():
+		reply.Tombstones = append(reply.Tombstones, bytes.Clone(raw))
+	default:
+		reply.Edits = append(reply.Edits, wire.Edited{ID: record.ID, Revision: record.Revision})
+	}
 }
 
 func isWidth(id posting.ID) bool {

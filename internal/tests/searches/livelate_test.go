@@ -165,3 +165,31 @@ func TestACrowdOfFollowersHearsOfLatePostsAndDeletesBelowWhatRelaysHold(t *testi
 		}
 	})
 }
+
+// Their retractions would fill more than a message.
+func TestAStreamHearsOfAnOldDeleteAmongLongEdits(t *testing.T) {
+	Long(t)
+	InWorld(t, 8, 10000, func(t *testing.T, w *World) {
+		author, phone := w.Peers[0], w.Phone()
+		s := w.Watch(phone, "#tide")
+		posts := w.PublishAround(w.Peers[1:], 1, time.Second, tide)
+		posts = append(posts, w.PublishAround([]*Peer{phone}, 1050, 100*time.Millisecond, tide)...)
+		long := []rune("#tide ")
+		for char := range rune(450) {
+			long = append(long, '一'+char)
+		}
+		var edited []api.Receipt
+		for range 20 {
+			edited = append(edited, w.Save(author, tide(0)))
+		}
+		time.Sleep(time.Minute)
+		Offline(phone, true)
+		for _, post := range edited {
+			Must(author.Edit(w.Ctx, post.ID, api.Edit{Text: string(long)}))
+		}
+		w.Drain(author)
+		deleteAll(w, author, posts[:1])
+		Offline(phone, false)
+		comesToShow(w, s, posts[0], false, time.Minute)
+	})
+}
