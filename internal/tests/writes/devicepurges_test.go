@@ -36,6 +36,7 @@ type fatedPost struct {
 type purger struct {
 	*World
 	devices []*Peer
+	clocks  wrongClocks
 	secret  ed25519.PrivateKey
 	// posts are kept by their texts, which outlast their ids.
 	posts map[string]*fatedPost
@@ -60,7 +61,7 @@ func (m *purger) act(step int) {
 		device.Host.SetLink(oneOf(quick, quick, simnet.Link{Loss: 1}, simnet.Link{Delay: time.Second},
 			simnet.Link{UpBitsPerSecond: 128_000, DownBitsPerSecond: 128_000, Queue: time.Second / 3}))
 	case "restart":
-		m.RestartOffline(device, oneOf(0, 30*time.Second, -time.Hour))
+		m.clocks.restart(m.World, device, oneOf(0, 30*time.Second, -time.Hour))
 		Offline(device, rand.IntN(2) == 0)
 	case "post":
 		m.post(device, writer, fmt.Sprint("tide ", step))
@@ -176,16 +177,15 @@ func (m *purger) settle() {
 			for _, write := range Must(device.Pending(m.Ctx)) {
 				left = append(left, write)
 				post := m.posts[write.Text]
-				switch {
-				case (write.Held == api.ByPurge || write.Held == api.ByClock && isBehind(write)) &&
-					(post == nil || post.fate == gone):
+				switch needsRepost := write.Held == api.ByPurge || m.clocks.holds(m.World, device, write); {
+				case needsRepost && (post == nil || post.fate == gone):
 					m.cancel(device, write)
 				case write.Held == api.ByProfile:
 					m.edits.answer(device, write)
 				case write.Held == api.ByOffline:
 					m.notePurge(either) // it takes the later posts too
 					_, _ = device.Confirm(m.Ctx, write.ID)
-				case write.Held == api.ByPurge, write.Held == api.ByClock && isBehind(write):
+				case needsRepost:
 					_, _ = device.Confirm(m.Ctx, write.ID) // it may have ended since it was listed
 				}
 			}

@@ -17,7 +17,7 @@ import (
 type member struct {
 	*World
 	devices []*Peer
-	ahead   map[*Peer]time.Duration
+	clocks  wrongClocks
 	key     string
 	posts   []*madePost
 	changes []madeChange
@@ -60,8 +60,7 @@ func (m *member) act(value string) {
 
 // restart keeps clear of a known bug. The fast clock is not far ahead, since a delete of a first id waits for its date.
 func (m *member) restart(device *Peer) {
-	m.ahead[device] = []time.Duration{0, 30 * time.Second, -time.Hour}[rand.IntN(3)]
-	m.RestartOffline(device, m.ahead[device])
+	m.clocks.restart(m.World, device, []time.Duration{0, 30 * time.Second, -time.Hour}[rand.IntN(3)])
 }
 
 func (m *member) change(device *Peer, change api.ProfileChange) {
@@ -100,8 +99,33 @@ func (m *member) deleteOne(device *Peer) {
 	}
 }
 
-// isBehind tells a post that is held for a slow clock from one that goes on at its date.
-func isBehind(write api.PendingWrite) bool { return write.Time.Before(time.Now()) }
+// wrongClocks knows which writes have been pending on a device while its clock was slow.
+type wrongClocks struct {
+	slow []*Peer
+	met  []string
+}
+
+func (c *wrongClocks) restart(w *World, device *Peer, ahead time.Duration) {
+	if slices.Contains(c.slow, device) {
+		for _, write := range Must(device.Pending(w.Ctx)) {
+			c.met = append(c.met, write.ID)
+		}
+	}
+	if c.slow = slices.DeleteFunc(c.slow, func(p *Peer) bool { return p == device }); ahead < 0 {
+		c.slow = append(c.slow, device)
+	}
+	w.RestartOffline(device, ahead)
+}
+
+// holds tells a post that is held for a slow clock from one that goes on at its date. It fails the test if there was
+// no such clock.
+func (c *wrongClocks) holds(w *World, device *Peer, write api.PendingWrite) bool {
+	isBehind := write.Held == api.ByClock && write.Time.Before(time.Now())
+	if isBehind && !slices.Contains(c.slow, device) && !slices.Contains(c.met, write.ID) {
+		w.T.Fatalf("a post is held, and no clock was slow: %+v", write)
+	}
+	return isBehind
+}
 
 // settle brings every device online, cancels the changes that are held, and confirms the posts of a slow clock.
 func (m *member) settle() {
@@ -112,7 +136,7 @@ func (m *member) settle() {
 		left := 0
 		for _, device := range m.devices {
 			for _, write := range Must(device.Pending(m.Ctx)) {
-				if write.Held == api.ByClock && isBehind(write) {
+				if m.clocks.holds(m.World, device, write) {
 					_, _ = device.Confirm(m.Ctx, write.ID) // it may have ended since it was listed
 				}
 				if left++; write.Held != api.ByProfile {
@@ -177,7 +201,6 @@ func useThreeDevices(t *testing.T, valueAt func(step int) string) {
 	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
 		phone := w.Phone()
 		m := &member{World: w, devices: []*Peer{phone, w.LaptopOf(phone), w.LaptopOf(phone)}}
-		m.ahead = map[*Peer]time.Duration{}
 		m.key = Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "heron"})).Key
 		for step := range 100 {
 			if m.act(valueAt(step)); step%20 == 19 {
