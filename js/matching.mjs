@@ -98,6 +98,9 @@ export function matcher(query, me) {
   return Object.assign(matches, { names: [...names] });
 }
 
+/** What a word loses when it is loosened, as in internal/data/text/loose.go. */
+const punctuation = /^['‘’¿¡[{「『.;:!?\]}」』…、。，．！？；：،؛؟।]$/u;
+
 /**
  * Reports whether a query is the typed one, but for some words that have become "(word OR its OR forms)".
  * The module has no stemmer. It takes for a form whatever begins as the word does, and is about as long.
@@ -106,14 +109,18 @@ export function matcher(query, me) {
 export function isLoosening(loose, typed) {
   if (typeof loose !== "string") return false;
   /** @type {(word: string) => (form: string) => boolean} */
-  const isFormOf = (word) => (form) =>
-    form.length <= word.length + 8 && fold(form).startsWith(fold(word).slice(0, Math.max(2, word.length - 6)));
-  let rest = loose;
-  for (const part of typed.split(/([\p{L}\p{M}]+)/u)) {
+  const isFormOf = (word) => (form) => {
+    const [a, b] = [word, form].map((spelled) => fold(spelled).replace(/^(.)y/u, "$1i")); // dying is of die
+    return b.length <= a.length + 8 && b.startsWith(a.slice(0, Math.max(2, a.length - 6)));
+  };
+  let [rest, isAfterGroup] = [loose, false];
+  for (const part of typed.match(/\p{L}[\p{L}\p{M}]*|[^]/gu) ?? []) {
     const [group, word, forms] = rest.match(/^\(([\p{L}\p{M}]+) OR ([\p{L}\p{M}]+(?: OR [\p{L}\p{M}]+)*)\)/u) ?? [];
-    if (group && word === part && forms.split(" OR ").every(isFormOf(word))) rest = rest.slice(group.length);
+    const isLoosened = word === part && forms.split(" OR ").every(isFormOf(word));
+    if (isLoosened) rest = rest.slice(group.length);
     else if (rest.startsWith(part)) rest = rest.slice(part.length);
-    else return false;
+    else if (!punctuation.test(part) || !(group || isAfterGroup)) return false;
+    isAfterGroup = isLoosened || (isAfterGroup && punctuation.test(part));
   }
   return rest === "";
 }

@@ -299,10 +299,12 @@ export class Gateway {
    * Yields the events of a live search, as docs/build/api.md lists them. It ends after a final error event, or else throws.
    * The event "rejected" stands for a post that is left out.
    * @param {string} query
-   * @param {{signal?: AbortSignal, resume?: string}} [options]
+   * @param {{signal?: AbortSignal, resume?: string, loose?: boolean, language?: string}} [options]
    * @returns {AsyncGenerator<{event: string, post?: Post, id?: string, edited?: true, error?: object} & Span>}
    */
-  async *follow(query, { signal, resume } = {}) {
+  async *follow(query, { signal, resume, loose, language } = {}) {
+    // A stream does not name the query that it runs, and its posts are checked against that.
+    if (loose) ({ query } = await withinTheRate(() => this.search(query, { loose, language, limit: 1 })));
     const matches = matcher(query, this.key);
     const reply = request(this.#url("/v1/search/live", { q: query, as: this.key, resume }), { signal });
     let mayEnd = false;

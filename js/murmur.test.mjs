@@ -72,6 +72,15 @@ test("a loose search finds other forms, and a gateway cannot pass off other word
   }
 });
 
+test("a loose live search gives other forms", async () => {
+  const ids = [];
+  for await (const { event, post } of bob.follow(`from:${ann.key} comes?`, { loose: true })) {
+    if (event === "current") break;
+    ids.push(post?.id);
+  }
+  assert.deepEqual(ids, [question]);
+});
+
 test("suggestions and busy hashtags are passed on", async () => {
   const query = `from:${ann.key} comes`;
   const suggestions = await ann.suggestions(query);

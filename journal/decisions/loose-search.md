@@ -75,7 +75,7 @@ Making the query takes 0.1 ms for a word, 4 ms for 32 words and 19 ms beside 1,0
 - **A silent shard had no cover.** An exact search turns to its next word. With every word a set of forms, the race had no next word. Reading the second word only after the first had failed did not pass its test: the search ran to its deadline.
   That test may also have killed the second word's replicas, so this was not settled. The race now says when it is out of terms, and the second word starts at the moment when an exact search would hedge.
 - **The one clause listed only its first word among the shards.** The lab's checker caught that.
-- **English endings beside a named language** filled the nine places with `gatoing` and `gatoed`. English now adds only its likeliest form there.
+- **English endings beside a named language** filled the nine places with `gatoing` and `gatoed`. English then added only its likeliest form there, which [made results depend on the browser](../bugs/searches/loose-depends-on-browser-and-commas.md).
 - **The page drew a chip for each form's shard,** `causewaying` too. It now draws those only when they are missing.
 
 ## Beside it

@@ -62,14 +62,26 @@ var languages = []language{
 	{"it", italian.Stem, latin, regexp.MustCompile(`[ìò]`), endings("co chi ca che", "o i a e are ato ando ano")},
 	{"nl", dutch.Stem, latin, nil, endings("heid heden", "- en e s")},
 	{"no", norwegian.Stem, latin, nil, endings("- e en er et ene a")},
-	{"pt", portuguese.Stem, latin, regexp.MustCompile(`[ãõ]`),
+	{"pt", portuguese.Stem, latin, regexp.MustCompile(`[ãõç]`),
 		endings("ção ções", "o os a as ar am ado ando ou", "- es", "e es er em ir ido eu", "- s")},
 	{"ro", romanian.Stem, latin, regexp.MustCompile(`[ășțşţ]`), endings("a e ei ele elor i", "- ul ului i ii ilor e ele")},
 	{"ru", russian.Stem, cyrillic, cyrillic, endings("ый ая ое ые ого ой ом ых ую", "ий ая ое ие ого ой ом их ую",
-		"ать ает ают аю ал ала али", "ить ит ят ил ила или", "- а и ы у е ов ом ой ами", "я и ь ю ей е")},
+		"ать ает ают аю ал ала али", "ить ит ят ил ила или", "- а и ы у е ов ом ой ами", "я и ь ю ей е",
+		"о а у ом е ами")},
 	{"sv", swedish.Stem, latin, regexp.MustCompile(`å`), endings("a an or orna ar ade at", "- en ar er arna erna e")},
 	{"ta", tamil.Stem, tamilWord, tamilWord, endings("ம் ங்கள் த்தில்", "- கள் க்கு யில்")},
-	{"tr", turkish.Stem, latin, regexp.MustCompile(`[ğış]`), endings("- lar ler ları leri da de dan den i")},
+	{"tr", turkish.Stem, latin, regexp.MustCompile(`[ğışçöü]`), endings("- lar ler ları leri da de dan den i")},
+}
+
+// beforeStemming rewrites the regular forms that a stemmer would part from their word.
+var beforeStemming = map[string]struct {
+	from *regexp.Regexp
+	to   string
+}{
+	"en": {regexp.MustCompile(`^(bus|gas)es$|^(add|ebb|egg|err)(?:ed|ing)$`), "$1$2"},
+	"ar": {regexp.MustCompile(`ات$`), "ة"},
+	"pt": {regexp.MustCompile(`ções$`), "ção"},
+	"ru": {regexp.MustCompile(`ё`), "е"},
 }
 
 // endings returns a guesser that swaps one ending of a set for the others. "-" is no ending.
@@ -112,14 +124,26 @@ func languagesOf(word string, tags []string) (found []language) {
 			found = append(found, l)
 		}
 	}
-	for _, l := range languages {
-		if found == nil && l.marks != nil && l.marks.MatchString(word) {
-			return []language{l}
-		}
+	if found == nil {
+		return languageByMarks(word)
 	}
 	// Speakers of any language search in English too, but its verbs' endings would crowd out their own.
-	if len(found) > 0 && found[0].tag != "en" && plainASCII.MatchString(word) {
-		found = append(found, language{stem: english.Stem, guess: likelyEnglishForms})
+	if found[0].tag != "en" && plainASCII.MatchString(word) {
+		found = append(found, language{tag: "en", stem: english.Stem, guess: likelyEnglishForms})
+	}
+	return found
+}
+
+// languageByMarks returns the language that most of a word's letters give away, if any does.
+func languageByMarks(word string) (found []language) {
+	most := 0
+	for _, l := range languages {
+		if l.marks == nil {
+			continue
+		}
+		if n := len(l.marks.FindAllString(word, -1)); n > most {
+			found, most = []language{l}, n
+		}
 	}
 	return found
 }
@@ -133,13 +157,16 @@ func primaryOf(tag string) string {
 }
 
 func (l language) stemOf(word string) string {
+	if r, found := beforeStemming[l.tag]; found {
+		word = r.from.ReplaceAllString(word, r.to)
+	}
 	env := snowballstem.NewEnv(word)
 	l.stem(env)
 	return string(fold(nil, env.Current()))
 }
 
-// formsOf returns the other forms of a word, the likeliest first. Its languages take turns.
-func formsOf(typed string, tags []string) (forms []string) {
+// formsOf returns the forms of a word besides the known ones, the likeliest first. Its languages take turns.
+func formsOf(typed string, tags, known []string) (forms []string) {
 	word := strings.ToLower(norm.NFC.String(typed))
 	if length := utf8.RuneCountInString(word); length < 3 || length > 30 {
 		return nil
@@ -150,6 +177,9 @@ func formsOf(typed string, tags []string) (forms []string) {
 		each = append(each, slices.DeleteFunc(l.guess(word), func(guess string) bool { return l.stemOf(guess) != stem }))
 	}
 	seen := map[string]bool{string(fold(nil, word)): true}
+	for _, form := range known {
+		seen[string(fold(nil, form))] = true
+	}
 	for _, form := range inTurns(each) {
 		if folded := string(fold(nil, form)); !seen[folded] {
 			forms, seen[folded] = append(forms, form), true

@@ -11,6 +11,7 @@ import (
 var (
 	inflectable = regexp.MustCompile(`^[a-z]{3,30}$`)
 	takesEs     = regexp.MustCompile(`(s|x|z|ch|sh)$`)
+	mayTakeEs   = regexp.MustCompile(`[^aeiou]o$`) // potatoes, but photos
 	endsInY     = regexp.MustCompile(`[^aeiou]y$`)
 	britishL    = regexp.MustCompile(`[aeiou].*[^aeiou]el$`)
 	// doubles is a word such as "stop", whose last letter doubles before an ending.
@@ -60,6 +61,9 @@ func inflections(word string) (forms []rewording) {
 		add(withEnding(stem, "ing"), possible)
 		add(withEnding(stem, "ed"), possible)
 		add(plural(stem), possible)
+		if mayTakeEs.MatchString(stem) {
+			add(stem+"es", possible)
+		}
 		if britishL.MatchString(stem) {
 			add(stem+"led", possible)
 			add(stem+"ling", possible)
@@ -97,7 +101,7 @@ func stemsOf(word string) []string {
 	if stem, ok := strings.CutSuffix(word, "es"); ok && (takesEs.MatchString(stem) || strings.HasSuffix(stem, "o")) {
 		return []string{stem, stem + "e"}
 	}
-	if stem, ok := strings.CutSuffix(word, "s"); ok && !strings.HasSuffix(stem, "s") && !strings.HasSuffix(stem, "u") {
+	if stem, ok := strings.CutSuffix(word, "s"); ok && len(stem) > 2 && !strings.ContainsAny(stem[len(stem)-1:], "su") {
 		return []string{stem}
 	}
 	return nil

@@ -10,58 +10,113 @@ import (
 // maxForms bounds the other forms of a word, since a search may read a shard for each.
 const maxForms = 9
 
-var letters = regexp.MustCompile(`^[\pL\pM]+$`)
+var (
+	letters = regexp.MustCompile(`^[\pL\pM]+$`)
+	// punctuated is a word among signs that mean nothing to a search, unlike those of #tag, .net or c++.
+	// js/matching.mjs has the same signs.
+	punctuated = regexp.MustCompile(`^['‘’¿¡[{「『…]*([\pL\pM]+)[.;:!?'’\]}」』…、。，．！？；：،؛؟।]*$`)
+)
+
+// A wantedWord stands from start to end of a query, with its punctuation.
+type wantedWord struct {
+	word       string
+	start, end int
+	forms      []string
+}
 
 // Loosen returns the search in which each plain word that is asked for has become "(word OR its OR forms)".
-// Phrases, hashtags and exclusions stay as they are. Words are read in the language of a tag such as "pt-BR",
-// which may be empty, and in those that languagesOf adds.
+// Phrases, hashtags and exclusions stay as they are. Words are read in the languages that the query names or
+// its letters suggest, and also in that of a tag such as "pt-BR", which may be empty.
 //
 // The outcome depends on nothing else, so every page of a search runs the same query, and no peer can steer it.
 func Loosen(query, tag string) string {
 	if _, err := ParseSearch(query); err != nil {
 		return query // its own error is the clearest
 	}
-	pieces, tags := cutPieces(query), []string{tag}
+	pieces := cutPieces(query)
+	var named []string
 	for _, p := range pieces {
 		if name, value := p.filter(); name == "lang" && !p.minus {
-			tags = slices.Insert(tags, 0, value)
+			named = append(named, value)
 		}
 	}
-	words := wantedWords(pieces)
-	forms := make([][]string, len(words))
-	for i, word := range words {
-		forms[i] = formsOf(word.typed, tags)
+	// The tag may be only a browser's guess, so its forms get the room that is left, and displace none.
+	words := withMoreForms(query, wantedWords(query, pieces), named)
+	if tag != "" {
+		words = withMoreForms(query, words, []string{tag})
 	}
-	// A long query keeps as many forms as its limits have room for.
+	return spellOut(query, words)
+}
+
+// withMoreForms gives the words as many further forms as the limits of a query have room for.
+func withMoreForms(query string, words []wantedWord, tags []string) []wantedWord {
+	more := make([][]string, len(words))
+	for i, w := range words {
+		more[i] = formsOf(w.word, tags, w.forms)
+	}
 	for most := maxForms; most > 0; most-- {
-		loose := query
-		for i, word := range slices.Backward(words) {
-			if end := len(query) - word.after; len(forms[i]) > 0 {
-				others := strings.Join(forms[i][:min(most, len(forms[i]))], " OR ")
-				loose = fmt.Sprintf("%s(%s OR %s)%s", loose[:end-len(word.typed)], word.typed, others, loose[end:])
-			}
+		grown := slices.Clone(words)
+		for i, w := range words {
+			grown[i].forms = slices.Concat(w.forms, more[i][:min(most, len(more[i]), MaxAlternatives-1-len(w.forms))])
 		}
-		if _, err := ParseSearch(loose); err == nil {
-			return loose
+		if _, err := ParseSearch(spellOut(query, grown)); err == nil {
+			return grown
+		}
+	}
+	return words
+}
+
+func spellOut(query string, words []wantedWord) string {
+	for _, w := range slices.Backward(words) {
+		if len(w.forms) > 0 {
+			query = fmt.Sprintf("%s(%s OR %s)%s", query[:w.start], w.word, strings.Join(w.forms, " OR "), query[w.end:])
 		}
 	}
 	return query
 }
 
-// wantedWords returns the pieces that are nothing but letters, and under no negation.
-func wantedWords(pieces []piece) (words []piece) {
+// wantedWords returns the plain words that are under no negation.
+func wantedWords(query string, pieces []piece) (words []wantedWord) {
+	for _, i := range wantedPieces(pieces) {
+		listed := wordsOf(pieces[i].typed, len(query)-pieces[i].after-len(pieces[i].typed))
+		// An OR takes all of "a,b" for its side, and would take only one of two groups.
+		besideOR := i > 0 && pieces[i-1].is("OR") || i+1 < len(pieces) && pieces[i+1].is("OR")
+		if len(listed) == 1 || !besideOR {
+			words = append(words, listed...)
+		}
+	}
+	return words
+}
+
+// wordsOf returns the words between the commas of a piece that begins at start, if it has nothing else.
+func wordsOf(typed string, start int) (words []wantedWord) {
+	for part := range strings.SplitSeq(strings.TrimRight(typed, ","), ",") {
+		found := punctuated.FindStringSubmatch(part)
+		if found == nil || isOperator(found[1]) {
+			return nil
+		}
+		words = append(words, wantedWord{word: found[1], start: start, end: start + len(part)})
+		start += len(part) + len(",")
+	}
+	return words
+}
+
+func isOperator(word string) bool { return word == "AND" || word == "OR" || word == "NOT" }
+
+// wantedPieces returns the places of the words, phrases and filters that are under no negation.
+func wantedPieces(pieces []piece) (places []int) {
 	var outer []bool
 	inNegation, afterNot := false, false
-	for _, p := range pieces {
+	for i, p := range pieces {
 		negated := inNegation || afterNot || p.minus
 		switch afterNot = p.is("NOT"); {
 		case p.closes():
 			inNegation, outer = outer[len(outer)-1], outer[:len(outer)-1]
 		case p.bracket:
 			inNegation, outer = negated, append(outer, inNegation)
-		case !negated && !afterNot && !p.is("AND") && !p.is("OR") && letters.MatchString(p.typed):
-			words = append(words, p)
+		case !negated && !isOperator(p.typed):
+			places = append(places, i)
 		}
 	}
-	return words
+	return places
 }

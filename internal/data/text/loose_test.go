@@ -1,6 +1,7 @@
 package text
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -34,6 +35,23 @@ func TestALooseSearchFindsOtherForms(t *testing.T) {
 		{"tr", "kitaplar", "kitap", "kit"},
 		{"ta", "மரம்", "மரத்தில்", "மரபு"},
 		{"ga", "ceannaimid", "ceannadh", "ceannaire"},
+		{"de-DE", "cancel", "cancelled canceled cancelling", "cancer"},
+		{"fr", "cancel", "cancelled", "cancer"},
+		{"en", "ferry,", "ferries", "ferret"},
+		{"", "'cancel'?", "cancelled", "cancer"},
+		{"es", "¿gato?", "gatos gata", "gatillo"},
+		{"", "مكتبة", "مكتبات", "كتاب"},
+		{"pt", "eleição", "eleições", "eleito"},
+		{"", "eleições", "eleição", "eleito"},
+		{"", "ёлка", "ёлки", "ель"},
+		{"", "окно", "окна", "окоп"},
+		{"", "ışıklar", "ışık", "ışın"},
+		{"", "potato", "potatoes", "potash"},
+		{"", "bus", "buses", "busy"},
+		{"", "buses", "bus", "busy"},
+		{"", "gas", "gases", "gasp"},
+		{"", "add", "added adding", "ads"},
+		{"", "added", "add adds", "ads"},
 		{"no such language", "cats", "cat", "cater"},
 	} {
 		loose := Loosen(c.typed, c.tag)
@@ -58,6 +76,10 @@ func TestOnlyPlainWordsThatAreAskedForAreLoosened(t *testing.T) {
 		"a NOT dogs -(dogs (dogs)) AND cats":           "a NOT dogs -(dogs (dogs)) AND " + cats,
 		"(cats) OR 12":                                 "(" + cats + ") OR 12",
 		"boek lang:nl":                                 "(boek OR boeks OR boeken OR boeke) lang:nl",
+		"cats, the?":                                   cats + ", the?",
+		"the,cats,cats!":                               "the," + cats + "," + cats,
+		"cats. OR cats,cats":                           cats + " OR cats,cats",
+		"a .cats $cats cats+ cats* NOT, b":             "a .cats $cats cats+ cats* NOT, b",
 		"cats site:x":                                  "cats site:x",
 	} {
 		if got := Loosen(typed, ""); got != want {
@@ -78,6 +100,7 @@ func TestALongLooseSearchKeepsTheLikeliestFormsAndStaysOneQuery(t *testing.T) {
 func FuzzALooseSearchFindsWhatTheExactOneDoes(f *testing.F) {
 	f.Add("(cats OR dogs) NOT (birds fish) isnt,-x", "de", "dogs isn't birds")
 	f.Add("مطار ǅungle İller", "tr", "المطار džungle iller")
+	f.Add("¿cats? OR dogs, birds.,fish", "es", "dogs fish birds")
 	f.Fuzz(func(t *testing.T, typed, tag, post string) {
 		exact, err := ParseSearch(typed)
 		loose, looseErr := ParseSearch(Loosen(typed, tag))
@@ -85,4 +108,43 @@ func FuzzALooseSearchFindsWhatTheExactOneDoes(f *testing.F) {
 			t.Errorf("%q became %q: %v, %v", typed, Loosen(typed, tag), err, looseErr)
 		}
 	})
+}
+
+func TestALanguageTakesNoFormAway(t *testing.T) {
+	for _, typed := range []string{"ferry cancel", "Häuser canción", "storm ferry harbour cancel island captain wave travel"} {
+		for _, l := range languages {
+			with := Terms(Loosen(typed, l.tag))
+			for _, form := range Terms(Loosen(typed, "")) {
+				if !slices.Contains(with, form) {
+					t.Errorf("in %s, %q lacks %q", l.tag, typed, form)
+				}
+			}
+		}
+	}
+}
+
+func TestTheJavaScriptModuleAcceptsEveryLoosening(t *testing.T) {
+	queries := strings.Fields(`die dies died dying lie lied lying tie ties dye dyed dyeing try tried spy buses added
+		Straße İller ışıklar ёлка eleições chevaux mogelijkheden ceannaimid مُعَلِّمَاتٌ مكتبة மரத்தில் மரங்கள்
+		ferry,,-x ,¿ferry the,cats,dogs! (cats?) cats.,dogs` + " informac\u0327o\u0303es \ufe0fcats")
+	for sign := rune(' '); sign <= 0xffff; sign++ {
+		for _, typed := range []string{string(sign) + "cats", "cats" + string(sign)} {
+			if !letters.MatchString(typed) && punctuated.MatchString(typed) {
+				queries = append(queries, "the "+typed+" dogs")
+			}
+		}
+	}
+	var cases [][2]string
+	for _, typed := range queries {
+		for _, l := range languages {
+			cases = append(cases, [2]string{Loosen(typed, l.tag), typed})
+		}
+	}
+	for i, accepts := range inModule[[2]string, bool](t, cases, `
+		import { isLoosening } from "../../../js/matching.mjs";
+		const f = ([loose, typed]) => isLoosening(loose, typed);`) {
+		if !accepts {
+			t.Errorf("%q is not taken for %q", cases[i][0], cases[i][1])
+		}
+	}
 }
