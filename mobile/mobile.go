@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur"
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/app/httpapi"
+	"github.com/murmur-search/murmur/internal/net/invitation"
 )
 
 // joinTime bounds a new peer's wait for its network, since a bound caller has no context to cancel.
@@ -31,7 +32,7 @@ type Peer struct {
 func Start(dir, join string) (*Peer, error) {
 	config := murmur.Config{Dir: dir, ClientOnly: true}
 	if join = strings.TrimSpace(join); join != "" {
-		config.Join = strings.Split(join, ",")
+		config.Join = invitation.Split(join)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), joinTime)
 	defer cancel()

@@ -93,3 +93,18 @@ func TestANewPeerNeedsANetworkToJoin(t *testing.T) {
 		t.Error("a phone has started a network of its own")
 	}
 }
+
+func TestAnInvitationIsTakenInAMessageWithCommas(t *testing.T) {
+	founder, err := murmur.Start(t.Context(), murmur.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", Work: new(0)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = founder.Close() })
+	invited, err := founder.Invite(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := start(t, t.TempDir(), "Hi Ana, join us with "+invited.Text+" See you, then!").Stop(); err != nil {
+		t.Error(err)
+	}
+}

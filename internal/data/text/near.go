@@ -23,12 +23,15 @@ type rewording struct {
 // A Slot is the place of a word, a hashtag or a phrase that every match of a query has.
 type Slot struct {
 	// Word is folded.
-	Word          string
-	before, after string
+	Word                   string
+	before, after, without string
 }
 
 // With returns the query with other words in the slot, or with none.
 func (s Slot) With(words string) string {
+	if words == "" {
+		return s.without
+	}
 	return strings.Join(slices.DeleteFunc([]string{s.before, words, s.after}, func(w string) bool { return w == "" }), " ")
 }
 
@@ -51,9 +54,10 @@ func Slots(query string) (slots []Slot, joined []string) {
 	pieces := cutPieces(query)
 	places := requiredWords(pieces)
 	for n, i := range places {
-		slot := Slot{string(fold(nil, pieces[i].typed)), joinPieces(pieces[:i]), joinPieces(pieces[i+1:])}
+		slot := Slot{string(fold(nil, pieces[i].typed)), joinPieces(pieces[:i]), joinPieces(pieces[i+1:]), without(pieces, i)}
 		if n > 0 && places[n-1] == i-1 {
-			if both := (Slot{slots[n-1].Word + slot.Word, slots[n-1].before, slot.after}); plainWord.MatchString(both.Word) {
+			both := Slot{Word: slots[n-1].Word + slot.Word, before: slots[n-1].before, after: slot.after}
+			if plainWord.MatchString(both.Word) {
 				joined = append(joined, both.With(both.Word))
 			}
 		}
@@ -73,11 +77,25 @@ func CutLastWord(typed string) (before, word string) {
 		before = before[:len(before)-size]
 	}
 	word = string(fold(nil, typed[len(before):]))
-	if lead := before[strings.LastIndexAny(before, " (")+1:]; strings.Trim(lead, `-"`) != "" &&
-		(!strings.HasPrefix(word, "@") || !strings.HasSuffix(strings.ToLower(lead), "from:")) {
+	folded := string(fold(nil, before)) // so that any space or quote counts, as it does in a search
+	if lead := folded[strings.LastIndexAny(folded, " (")+1:]; strings.Trim(lead, `-"`) != "" &&
+		(!strings.HasPrefix(word, "@") || !strings.HasSuffix(lead, "from:")) {
 		return typed, ""
 	}
 	return before, word
+}
+
+// Finished returns what stands before a word that is being typed as a query, to which a word can be added.
+// It closes an open phrase, and leaves out the operators and signs that wait for the word.
+func Finished(before string) string {
+	pieces := cutPieces(before)
+	for _, last := range slices.Backward(pieces) {
+		if last.closes() || !last.isBlank() && !isOperator(last.typed) {
+			break
+		}
+		pieces = pieces[:len(pieces)-1]
+	}
+	return joinPieces(pieces)
 }
 
 // IsWord reports whether a term, which may be a stranger's, is a query for itself and nothing else.
@@ -86,19 +104,26 @@ func IsWord(term string) bool {
 	return before == "" && word == term && slices.Contains(Terms(term), term)
 }
 
-// requiredWords returns the places of the words and phrases that every match has. It stops at a negated group.
-func requiredWords(pieces []piece) (places []int) {
-	for i, p := range pieces {
-		negated := p.minus || i > 0 && pieces[i-1].is("NOT")
-		if negated && p.bracket {
-			break
-		}
-		isSyntax := p.bracket || p.is("AND") || p.is("OR") || p.is("NOT") || strings.ContainsAny(p.typed, ":：")
-		if !negated && !isSyntax && !p.isBlank() {
-			places = append(places, i)
-		}
+// requiredWords returns the places of the words and phrases that every match has.
+func requiredWords(pieces []piece) []int {
+	return slices.DeleteFunc(wantedPieces(pieces), func(i int) bool {
+		return strings.ContainsAny(pieces[i].typed, ":：") || pieces[i].isBlank()
+	})
+}
+
+// without takes a piece out, with an AND that would then join nothing, and so be a word.
+// Any other AND stays, since it keeps lists of authors apart.
+func without(pieces []piece, i int) string {
+	before, after := pieces[:i], pieces[i+1:]
+	begins := i == 0 || pieces[i-1].bracket && !pieces[i-1].closes()
+	beforeAND := len(after) > 0 && after[0].is("AND")
+	switch {
+	case begins && beforeAND:
+		after = after[1:]
+	case i > 0 && pieces[i-1].is("AND") && (beforeAND || len(after) == 0 || after[0].closes()):
+		before = before[:i-1]
 	}
-	return places
+	return joinPieces(slices.Concat(before, after))
 }
 
 func joinPieces(pieces []piece) string {
