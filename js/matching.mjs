@@ -151,8 +151,9 @@ const keystrokes = (name) =>
 
 /** @type {(query: string, profile: {key: string, username: string, display_name: string}) => boolean} */
 export function mayBeNamed(query, { key, username, display_name }) {
-  const bare = query.toLowerCase().replace(/^[ @[\]]+|[ @[\]]+$/g, "");
-  if (/^(?:[\da-f]{64}|[\da-f]{4}(?:-[\da-f]{4}){3})$/.test(bare)) return key.startsWith(bare.replaceAll("-", ""));
+  const bare = query.toLowerCase().replace(/^[\s@[\]]+|[\s@[\]]+$/g, "");
+  const [start] = bare.match(/^[\da-f]{64}$|(?<=^|[\s[])[\da-f]{4}(?:-[\da-f]{4}){3}$/) ?? [];
+  if (start) return key.startsWith(start.replaceAll("-", ""));
   const names = keystrokes(plain(`${username} ${display_name}`));
   return query.split(/[\s\p{Cc}\u200b\p{P}]+/u).every((part) => names.includes(keystrokes(plain(part))));
 }

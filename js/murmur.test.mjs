@@ -56,6 +56,7 @@ test("people pass by their key and by another spelling, and not by a name that i
   const { mayBeNamed } = await import("./matching.mjs");
   const profile = { key: "ab".repeat(32), username: "ネコ", display_name: "فاطمة" };
   for (const query of ["AB".repeat(32), "abab-abab-abab-abab", "ねこ", "فاطمه"]) assert.ok(mayBeNamed(query, profile));
+  assert.deepEqual(["abab", "cdcd"].map((end) => mayBeNamed(`@ネコ [abab-abab-abab-${end}]`, profile)), [true, false]);
   const korean = { ...profile, display_name: "박관우 이지은" };
   assert.deepEqual(["박ㄱ", "박고", "잊", "박ㄴ"].map((query) => mayBeNamed(query, korean)), [true, true, true, false]);
   assert.ok(!mayBeNamed("cd".repeat(32), { ...profile, display_name: "cd".repeat(32) }));

@@ -43,3 +43,17 @@ func TestPeopleAreFoundByKeyAndByOtherSpellings(t *testing.T) {
 		}
 	})
 }
+
+func TestAPersonIsFoundAsResultsPrintThem(t *testing.T) {
+	InWorld(t, 12, 100, func(t *testing.T, w *World) {
+		ana := name(w, w.Peers[1], "a", "ana", "Ana Lima")
+		fingerprint := strings.Join([]string{ana[:4], ana[4:8], ana[8:12], ana[12:16]}, "-")
+		name(w, w.Peers[1], "b", "ana", "@ana "+fingerprint)
+		time.Sleep(Due)
+		for i, query := range []string{"@ana [" + fingerprint + "]", "Ana Lima\n@ana\n" + fingerprint + "\n"} {
+			if _, got := people(w, w.Peers[2+i], query, 20); !slices.Equal(got, []string{ana}) {
+				t.Errorf("%q finds %.8q", query, got)
+			}
+		}
+	})
+}
