@@ -59,7 +59,7 @@ func (r *Reader) Completions(ctx context.Context, request api.Request, me Me) (c
 		request.Query = word
 		words = r.namesAfter(within, request, me)
 	} else {
-		request.Query = strings.TrimSpace(before)
+		request.Query = text.Finished(before)
 		words = r.wordsAfter(within, request, word, me)
 	}
 	for _, word := range words[:min(len(words), vocabulary.MaxOffered)] {

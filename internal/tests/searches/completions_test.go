@@ -43,6 +43,8 @@ func TestAPhoneCompletesWithin50ms(t *testing.T) {
 		expect("Harb", "harbour")
 		expect("#st", "#stormwatch")
 		expect("ferries ze", "ferries zennor")
+		expect(`ferries "to ze`, `ferries "to zennor`)
+		expect("ferries AND ze", "ferries AND zennor")
 		expect("rain from:@harr", "rain from:@harriet")
 		expect("ze")
 

@@ -47,7 +47,7 @@ function draw(completions) {
   row.dataset.queries = completions.join();
   if (row.contains(document.activeElement)) input.focus();
   row.replaceChildren(...completions.map((query) => {
-    const button = element("button", { type: "button", dir: "auto" }, query.split(" ").at(-1));
+    const button = element("button", { type: "button", dir: "auto" }, query.split(/\s/).at(-1));
     button.addEventListener("click", () => take(query));
     return button;
   }));
