@@ -116,7 +116,7 @@ export function isLoosening(loose, typed) {
   let [rest, isAfterGroup] = [loose, false];
   for (const part of typed.match(/\p{L}[\p{L}\p{M}]*|[^]/gu) ?? []) {
     const [group, word, forms] = rest.match(/^\(([\p{L}\p{M}]+) OR ([\p{L}\p{M}]+(?: OR [\p{L}\p{M}]+)*)\)/u) ?? [];
-    const isLoosened = word === part && forms.split(" OR ").every(isFormOf(word));
+    const isLoosened = group !== undefined && word === part && forms.split(" OR ").every(isFormOf(word));
     if (isLoosened) rest = rest.slice(group.length);
     else if (rest.startsWith(part)) rest = rest.slice(part.length);
     else if (!punctuation.test(part) || !(group || isAfterGroup)) return false;
