@@ -7,8 +7,8 @@ import (
 )
 
 // MayBeOvertaken counts the changes of a profile that a peer may hold for its user. Each was left pending or had no
-// reply, and another peer took a change that it may not have known of. The peer's own word would excuse any that is
-// stuck.
+// reply, and another peer gave one of its fields another value, in a change that it may not have known of. The peer's
+// own word would excuse any that is stuck.
 func MayBeOvertaken(updates []history.Update, peer int, key string) (n int) {
 	for _, own := range updates {
 		overtakes := func(u history.Update) bool {
@@ -17,7 +17,9 @@ func MayBeOvertaken(updates []history.Update, peer int, key string) (n int) {
 					since.Start > u.End && since.End < own.Start
 			}
 			isKnown := u.State == history.Saved && slices.ContainsFunc(updates, showsKnown)
-			return u.Key == key && u.Peer != peer && u.State != history.Refused && !isKnown
+			// The lab's changes set every field.
+			differs := u.Username != own.Username || u.DisplayName != own.DisplayName || u.Bio != own.Bio
+			return u.Key == key && u.Peer != peer && u.State != history.Refused && differs && !isKnown
 		}
 		unsettled := own.State == history.Pending || own.Err != ""
 		if own.Peer == peer && own.Key == key && unsettled && slices.ContainsFunc(updates, overtakes) {

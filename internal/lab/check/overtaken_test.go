@@ -9,15 +9,18 @@ import (
 
 func TestOnlyAnotherPeersUnseenChangeExcusesAHeldOne(t *testing.T) {
 	change := func(peer int, key string, at time.Duration, state string) history.Update {
-		return history.Update{Op: history.Op{Peer: peer, Start: at, End: at + 1}, Key: key, State: state}
+		return history.Update{Op: history.Op{Peer: peer, Start: at, End: at + 1}, Key: key, Bio: at.String(), State: state}
 	}
 	own := change(1, "ann", 10, history.Pending)
+	same := own
+	same.Peer, same.State = 2, history.Saved
 	for name, c := range map[string]struct {
 		own, other history.Update
 		want       int
 	}{
 		"a later change":      {own, change(2, "ann", 20, history.Saved), 1},
 		"an earlier one":      {own, change(2, "ann", 0, history.Saved), 1},
+		"the same values":     {own, same, 0},
 		"a refused one":       {own, change(2, "ann", 20, history.Refused), 0},
 		"the same peer's":     {own, change(1, "ann", 20, history.Saved), 0},
 		"another profile's":   {own, change(2, "bob", 20, history.Saved), 0},
