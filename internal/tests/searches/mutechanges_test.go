@@ -323,6 +323,7 @@ func TestAPackKeepsItsKeysWhileItsEntriesAreHeld(t *testing.T) {
 		w.BackUp(phone)() // which holds the entries
 		refuses.Store(false)
 		held := w.ExpectHeld(phone, slices.Repeat([]api.Hold{api.ByCopy}, keyset.PackSize)...)
+		unsent := unstoredOf(w, phone, held)
 		if _, err := phone.Cancel(w.Ctx, held[1].ID); !errors.Is(err, api.ErrConflict) || held[1].Cancellable {
 			t.Errorf("cancelling an entry, which would take its key off: %v", err)
 		}
@@ -333,12 +334,33 @@ func TestAPackKeepsItsKeysWhileItsEntriesAreHeld(t *testing.T) {
 		if err == nil || len(public) != keyset.PackSize || !slices.ContainsFunc(recordsOf(w, laptop), isPack) {
 			t.Fatal("the pack has gone while its entries are held")
 		}
-		for _, write := range Must(phone.Pending(w.Ctx)) {
+		left := Must(phone.Pending(w.Ctx))
+		for _, write := range unsent {
+			if !slices.ContainsFunc(left, func(l api.PendingWrite) bool { return l.ID == write.ID && l.Held != "" }) {
+				t.Errorf("%s has gone out unconfirmed", write.ID)
+			}
+		}
+		for _, write := range left {
 			Must(phone.Confirm(w.Ctx, write.ID))
 		}
 		publishAs(w, phone, true)
 		expectPublic(w, laptop, pests(1, keyset.PackSize)...)
 	})
+}
+
+// unstoredOf returns those of a device's entries that the network lacks. The device can send none meanwhile.
+func unstoredOf(w *World, device *Peer, entries []api.PendingWrite) []api.PendingWrite {
+	Offline(device, true)
+	defer Offline(device, false)
+	time.Sleep(Due)
+	stored := recordsOf(w, device)
+	unstored := slices.DeleteFunc(slices.Clone(entries), func(write api.PendingWrite) bool {
+		return slices.ContainsFunc(stored, func(r keyset.Record) bool { return r.ID == write.ID })
+	})
+	if len(unstored) < len(entries)/2 {
+		w.T.Fatalf("only %d of %d held entries are not stored", len(unstored), len(entries))
+	}
+	return unstored
 }
 
 func TestAPublishingFinishesAWithdrawalThatIsPendingElsewhere(t *testing.T) {
