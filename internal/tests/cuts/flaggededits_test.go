@@ -59,9 +59,9 @@ func TestARenameIsSavedWhileItsAuthorsRangeIsInDoubt(t *testing.T) {
 	})
 }
 
-// renameAfterALoss has the author's shard lose a laptop's rename from heron to stork, and say that it may lack records.
-// Another device then renames the profile to egret. It reports whether stork is still found some time after that.
-func renameAfterALoss(t *testing.T, knowsHeron bool, later time.Duration) (isFound bool) {
+// afterALostRename has the author's shard lose a laptop's rename from heron to stork, and say that it may lack records.
+// The laptop is switched off, and a phone has its identity.
+func afterALostRename(t *testing.T, knowsHeron bool, then func(c *Calendar, laptop, phone *Peer)) {
 	InWorld(t, 0, 100, func(_ *testing.T, w *World) {
 		c := &Calendar{World: w}
 		var flagged atomic.Pointer[shard.Shard]
@@ -93,13 +93,20 @@ func renameAfterALoss(t *testing.T, knowsHeron bool, later time.Duration) (isFou
 			Must(0, st.Update(func(tx store.Writer) error { return tx.Delete(store.Postings, at[:]) }))
 		}
 		flagged.Store(&home)
-		Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "egret"}))
-		w.Drain(phone)
+		then(c, laptop, phone)
+	})
+}
+
+// renameAfterALoss reports whether stork is still found some time after the phone has renamed it to egret.
+func renameAfterALoss(t *testing.T, knowsHeron bool, later time.Duration) (isFound bool) {
+	afterALostRename(t, knowsHeron, func(c *Calendar, _, phone *Peer) {
+		Must(phone.SetProfile(c.Ctx, api.ProfileDraft{Username: "egret"}))
+		c.Drain(phone)
 		if time.Sleep(Due); later > 0 {
 			c.RunFor(later)
 			time.Sleep(3 * time.Minute)
 		}
-		isFound = finds(w, w.Phone(), "stork")
+		isFound = finds(c.World, c.Phone(), "stork")
 	})
 	return isFound
 }
@@ -122,5 +129,27 @@ func TestKnownBugANameThatItsAuthorsShardHasLostIsFoundForADay(t *testing.T) {
 			return errors.New("a former name finds an old profile")
 		}
 		return nil
+	})
+}
+
+func TestKnownBugARenameUnderAFlagLosesToAnEarlierOneUnasked(t *testing.T) {
+	afterALostRename(t, false, func(c *Calendar, laptop, phone *Peer) {
+		key := Must(phone.Identities(c.Ctx))[0].Key
+		Offline(phone, true)
+		c.Restart(phone) // without the network's time, its version gets a low counter
+		Must(phone.SetProfile(c.Ctx, api.ProfileDraft{Username: "egret"}))
+		Offline(phone, false)
+		c.Drain(phone)
+		c.ExpectProfile(key, "egret///")
+		c.Start(laptop) // whose recheck puts its version back
+		c.RunFor(24 * time.Hour)
+		time.Sleep(3 * time.Minute)
+		knownbug.Always(c.T, func() error {
+			shown := Must(phone.Profile(c.Ctx, key)).Results[0].Username
+			if shown == "stork" && len(Must(phone.Pending(c.Ctx))) == 0 {
+				return errors.New("a saved rename has lost to an earlier one, and nothing is held")
+			}
+			return nil
+		})
 	})
 }

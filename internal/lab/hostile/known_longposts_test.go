@@ -1,0 +1,63 @@
+package hostile
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/text"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
+)
+
+// relayPosts publishes some posts, and returns an error unless relays then serve them to a crowd.
+func (w *world) relayPosts(n int, draft func(i int) api.Draft) error {
+	var reads, flagged atomic.Int64
+	crowd := w.addCrowd(crowdSize)
+	w.corrupt(w.replicas(wordShard())[:1], countReads(wordShard(), &reads))
+	w.start()
+	for i := range n {
+		must(w.writer.Publish(w.ctx, draft(i)))
+	}
+	time.Sleep(due)
+	if found, partial := w.pages(w.reader, word, 1); partial || len(found) != api.DefaultLimit {
+		w.Fatalf("a lone search finds %d posts, partial %v", len(found), partial)
+	}
+	throng(crowd, 2*time.Second, func(by *device) { w.pages(by, word, 1) })
+	reads.Store(0)
+	throng(crowd, time.Second, func(by *device) {
+		if _, partial := w.pages(by, word, 1); partial {
+			flagged.Add(1)
+		}
+	})
+	if reads.Load() > 10 || flagged.Load() > 10 {
+		return fmt.Errorf("of 83 pages, a replica was asked for %d, and %d were flagged", reads.Load(), flagged.Load())
+	}
+	return nil
+}
+
+// Votes prove only whole runs of ties, and a relay cuts this one by its size.
+func TestKnownBugLongPostsOfOneDateStopRelays(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		at := time.Now().Add(-time.Hour)
+		knownbug.Always(w.T, func() error {
+			return w.relayPosts(50, func(i int) api.Draft {
+				return api.Draft{Text: fmt.Sprint(word, " ", strings.Repeat("a", 480), i), Time: at}
+			})
+		})
+	})
+}
+
+// A usual page of these fits no message.
+func TestKnownBugTheLargestPostsStopRelays(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		largest := api.Draft{Text: word + " " + strings.Repeat("\U00010330", 480), Payload: make([]byte, posting.MaxPayload)}
+		for i := range text.MaxLabels {
+			largest.Labels = append(largest.Labels, fmt.Sprintf("has:%034d", i))
+		}
+		knownbug.Always(w.T, func() error { return w.relayPosts(24, func(int) api.Draft { return largest }) })
+	})
+}
