@@ -204,8 +204,9 @@ func (p *Peer) Addr() netip.AddrPort { return p.node.Addr() }
 var ErrLastCopy = node.ErrLastCopy
 
 // Shutdown is Close for a storing peer that may be one of many to stop. If its stop would leave answers partial, it first
-// runs on until the others can spare it, for 45 s at most. If it has one of the last copies of some posts, it runs on
-// until others have copied those, which can take many minutes. It stops when ctx ends, in either case.
+// runs on until the others can spare it: for up to 45 s, and about 20 s more for each further third that stops with it.
+// If it has one of the last copies of some posts, it runs on until others have copied those, which can take many
+// minutes. It stops when ctx ends, in either case.
 // If it then knows of no other copy of some posts, and the whole network is not being stopped, it returns ErrLastCopy.
 func (p *Peer) Shutdown(ctx context.Context) error {
 	return errors.Join(p.closeGateway(), p.node.Shutdown(ctx))

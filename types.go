@@ -100,7 +100,7 @@ type (
 	Problem = api.Problem
 	// RateLimitError refuses a publish beyond the identity's rate, and says when to retry.
 	RateLimitError = api.RateLimitError
-	// BusyError refuses a read that the peer could not have answered in time, and says when to retry.
+	// BusyError refuses a very long query while the peer has too many of those, and says when to retry.
 	BusyError = api.BusyError
 	// Answer is one page of results, with an account of who answered.
 	Answer[T any] = api.Answer[T]

@@ -41,7 +41,7 @@ func (e *RateLimitError) Error() string {
 	return fmt.Sprintf("over this identity's rate; try again in %s", e.RetryAfter.Truncate(time.Second)+time.Second)
 }
 
-// BusyError refuses a read that the peer could not have answered in time. It is also an ErrUnavailable.
+// BusyError refuses a very long query while the peer has too many of those. It is also an ErrUnavailable.
 type BusyError struct{ RetryAfter time.Duration }
 
 func (e *BusyError) Error() string {

@@ -133,7 +133,7 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 		fmt.Sprintf("Use a quicker connection. From %v on, posts stay pending.", quorum.AnswerLife))
 	banEnds, banned := o.BannedUntil()
 	report(banned, "banned",
-		fmt.Sprintf("Its neighbours found that this peer ignores writes or hides posts, so it stores nothing for another %v.",
+		fmt.Sprintf("Its neighbours found that this peer ignores writes, so it stores nothing for another %v.",
 			banEnds.Sub(n.clock.Now()).Round(time.Second)),
 		"Check its disk and its connection. It can still search and publish, and joins again by itself.")
 	full := health.DiskFull || n.cfg.Store.Full()
