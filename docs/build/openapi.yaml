@@ -410,7 +410,7 @@ paths:
                 profile: {$ref: "#/components/schemas/ProfileChange"}
                 purge:
                   type: object
-                  description: Stops the key's posts that are pending on any device. The caller deletes the others.
+                  description: Has the network delete the key's posts, and stops those that are pending on any device.
                   required: [all]
                   properties:
                     all: {type: boolean}
@@ -512,7 +512,7 @@ paths:
     post:
       operationId: invite
       summary: Make an invitation to this network
-      description: It holds the network's id, the secret of a closed one, and the addresses given or those of running members.
+      description: It holds the network's id, for a closed one a ticket that expires, and the addresses given or those of running members.
       requestBody:
         required: true
         content:
