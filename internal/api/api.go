@@ -126,6 +126,8 @@ type Draft struct {
 	// EditOf makes this an exported edit, which so keeps its post's id. It counts only for a local identity. Under
 	// another key or Time the post gets an id that follows from that one.
 	EditOf *Edited `json:"edit_of,omitempty"`
+	// ExportedAs is a local identity's post's id in an export, which it so keeps where the network has lost all of it.
+	ExportedAs string `json:"exported_as,omitempty"`
 	// Again is the id of a local identity's post, which is sent to its words again, as the network has it. That puts it
 	// back under any that has lost it. Such a draft has no other field than As.
 	Again string `json:"again,omitempty"`

@@ -56,6 +56,7 @@ func (s *survey) planNative(row archive.Record, there []api.Post) plan {
 	return plan{draft: api.Draft{
 		Text: row.Text, Time: row.Time, Labels: row.Native.Labels, Payload: row.Native.Payload,
 		UnlessDeleted: s.heedsItsTime(row), EditOf: api.EditedAs(row.Native.ID, row.Native.Edited),
+		ExportedAs: row.Native.ID,
 	}}
 }
 

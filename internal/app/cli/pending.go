@@ -67,7 +67,7 @@ const heldEditNote = "Held: the date of this edit may be wrong, and another devi
 var holdNotes = map[api.Hold]string{
 	api.ByCopy: "Held: this is from before a restore or a restart, and may have been cancelled since.\n" +
 		"If you still mean it, run 'murmur confirm ID'. If not, cancel it.",
-	api.ByPurge: "Held: this identity's posts were deleted, and this one may be from before that.\n" +
+	api.ByPurge: "Held: this identity's posts were deleted, or may have been, and this one may be from before that.\n" +
 		"To publish it, run 'murmur confirm ID'. To drop it, cancel it.",
 	api.ByFlag: "Held until enough replicas can tell whether this identity's posts were deleted meanwhile.\n" +
 		"To publish it now, run 'murmur confirm ID'.",

@@ -53,7 +53,8 @@ func (a *Account) composePost(
 			return earlier, nil
 		}
 	}
-	return post, nil
+	exported, _ := posting.ParseID(d.ExportedAs) // any other text is no post's
+	return a.publisher.BeforeLeap(ctx, author, post, exported)
 }
 
 // isHeldBack is wasDeleted for a post that has not been made. One that has is answered for by its own receipt.

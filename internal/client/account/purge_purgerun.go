@@ -183,7 +183,7 @@ func (r *purgeRun) number(ctx context.Context) error {
 	if epoch == 0 || r.sparesNone() || r.Doubted {
 		recalls, whole = a.reader.RecallsBy(ctx, r.Author)
 	}
-	hasItsEpoch := func(c *posting.Record) bool { return c.ID.PurgeEpoch() == epoch && c.ID.Until() != r.Until }
+	hasItsEpoch := func(c *posting.Record) bool { return c.ID.PurgeEpoch() >= epoch && c.ID.Until() != r.Until }
 	switch {
 	case !whole:
 		return errUnlisted

@@ -35,6 +35,7 @@ func (a *Account) publishAs(ctx context.Context, author posting.Signer, draft ap
 	}
 	origin := publish.Origin{
 		New: draft.Time.IsZero(), Dated: !draft.Time.IsZero(), RequestID: draft.RequestID, Imported: draft.Import != "",
+		Exported: draft.ExportedAs == post.ID.String(),
 	}
 	if held, err := a.isHeldBack(ctx, author, post, draft, origin); held {
 		return bareReceipt(post.ID, api.Deleted), nil

@@ -141,6 +141,8 @@ type Origin struct {
 	Lost bool
 	// Adopted says that the record was found on the network.
 	Adopted bool
+	// Exported says that the post has the ID that it has in an export.
+	Exported bool
 	// unbounded lets the write into a full outbox.
 	unbounded bool
 	// byCancel says that a delete was not asked for, but is how its post is cancelled.
@@ -206,7 +208,8 @@ func (p *Publisher) post(ctx context.Context, post *posting.Record, origin Origi
 		}
 	}
 	guessed := origin.New && post.IsOriginal() && !post.IsSetRecord() && !p.Clock.Confirmed()
-	t := task{Record: post.Raw, Guessed: guessed, Adopted: origin.Adopted, Taken: p.thisMoment()}
+	t := task{Record: post.Raw, Guessed: guessed, Taken: p.thisMoment()}
+	t.Adopted, t.Exported = origin.Adopted, origin.Exported
 	j, err := p.submit(t, post, origin, note)
 	if err != nil {
 		return api.Receipt{}, err

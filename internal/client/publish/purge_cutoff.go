@@ -122,7 +122,13 @@ func (j *job) meetCutoff(cutoff *posting.Record) {
 		j.dropEdit()
 		return
 	}
-	if cutoff.ID.IsBegun() && uint64(j.Accepted) < cutoff.ID.Until() {
+	if cutoff.ID.IsBegun() {
+		passes, err := j.passesAnnouncement(cutoff.ID)
+		if j.hasNoTwin = passes; passes || err != nil {
+			return
+		}
+	}
+	if cutoff.ID.IsBegun() && !cutoff.ID.IsLeap() && uint64(j.Accepted) < cutoff.ID.Until() {
 		j.yieldToTwin(cutoff.ID)
 		return
 	}

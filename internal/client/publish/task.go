@@ -43,6 +43,8 @@ type task struct {
 	Guessed bool `cbor:"51,keyasint,omitzero"`
 	// Adopted says that Record is another device's version of a post. That is public, whatever this peer does.
 	Adopted bool `cbor:"52,keyasint,omitzero"`
+	// Exported says that a post has the ID that it has in an export.
+	Exported bool `cbor:"70,keyasint,omitzero"`
 	// Taken is Accepted by clocks that cannot be wrong, but last only until a restart.
 	Taken moment `cbor:"53,keyasint,omitzero"`
 	// Replaced are the tasks whose place a tombstone has taken, for when it is cancelled.

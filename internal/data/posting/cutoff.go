@@ -3,6 +3,7 @@ package posting
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"time"
 )
 
 // A cutoff is a tombstone among its author's recalls whose ID has a label in place of a post's hash.
@@ -11,6 +12,7 @@ import (
 //	epoch (8) | hash of the author (12) | "swept", or "until" if the author chose the date | until (7)
 //
 // A purge first announces its epoch with the label "begun". That deletes nothing, and has later posts pass the purge.
+// A leap, with the label "leapt", likewise announces an epoch that passes the purges which a shard may have lost.
 //
 // The first five releases left another kind, which deletes nothing and only holds back pending posts:
 //
@@ -19,7 +21,10 @@ import (
 // A note has no effect on posts:
 //
 //	1 (8) | hash of the author (12) | "dated" | a hash (7)
-const sweptLabel, untilLabel, begunLabel, holdLabel, noteLabel = "swept", "until", "begun", "purge", "dated"
+const (
+	sweptLabel, untilLabel, begunLabel, leapLabel = "swept", "until", "begun", "leapt"
+	holdLabel, noteLabel                          = "purge", "dated"
+)
 
 func cutoffID(author Key, order uint64, label string, value uint64) ID {
 	id := postID(order, author, Sum{})
@@ -40,6 +45,12 @@ func PurgeID(author Key, epoch uint16, until uint64, chosen bool) ID {
 // BegunID returns the ID that announces a purge.
 func BegunID(author Key, epoch uint16, until uint64) ID {
 	return cutoffID(author, uint64(epoch), begunLabel, until)
+}
+
+// LeapID returns the ID of the leap over a gap up to a Unix time. Nobody knows how many purges are lost in it, or how
+// many earlier leaps. So the epoch is the top ten bits of the date: over 400, and one more every 49 days.
+func LeapID(author Key, until int64) ID {
+	return cutoffID(author, uint64(min(until>>22, MaxEpoch)), leapLabel, OrderAt(time.Unix(until, 0)))
 }
 
 // EarlierCutoffID returns the ID that a purge of the first five releases left.
@@ -67,7 +78,7 @@ func (id ID) IsNote() bool { return id.label() == noteLabel }
 
 // PurgeEpoch is the epoch that a purge begins, and 0 for any other ID.
 func (id ID) PurgeEpoch() uint16 {
-	if l := id.label(); id.Order() > MaxEpoch || l != sweptLabel && l != untilLabel && l != begunLabel {
+	if l := id.label(); id.Order() > MaxEpoch || l != sweptLabel && l != untilLabel && !id.IsBegun() {
 		return 0
 	}
 	return uint16(id.Order())
@@ -84,8 +95,11 @@ func (id ID) Until() uint64 {
 // Purges reports whether this is the ID of a purge that deletes a post.
 func (id ID) Purges(post ID) bool { return id.Covers(post) && !id.IsBegun() }
 
-// IsBegun reports whether this is the ID that announces a purge.
-func (id ID) IsBegun() bool { return id.label() == begunLabel }
+// IsBegun reports whether this is the ID that announces an epoch, and deletes nothing.
+func (id ID) IsBegun() bool { return id.label() == begunLabel || id.IsLeap() }
+
+// IsLeap reports whether such an announcement is for a loss, and not for a purge.
+func (id ID) IsLeap() bool { return id.label() == leapLabel }
 
 // Covers reports whether this is the ID of a purge that deletes a post, or will unless it is cancelled.
 func (id ID) Covers(post ID) bool {

@@ -1,0 +1,110 @@
+package publish
+
+import (
+	"context"
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// An author's shard may have lost a purge, which a returner or a recheck can bring back at any time. So a post that is
+// dated back into the gap takes an epoch that no such purge has, and the shard is told of that leap first.
+
+var errTwinUnknown = api.Errorf(api.ErrUnavailable,
+	"too few replicas answer to tell whether the post was published before a loss; try again")
+
+// withLeap puts the leap that a backdated post has yet to pass in the place of what has come of its admission.
+func (j *job) withLeap(r report) report {
+	post := j.subject
+	isThere := r.admission != nil && r.admission.Slot.Number == wire.FreeSlot
+	if !j.heardOfLoss || j.unheard(post) == 0 || !j.heedsBegunPurges() || isThere || r.cutoff != nil || len(r.met) > 0 {
+		return r
+	}
+	signer, signs := j.secretOf(post.Author)
+	if !signs || j.Exported || j.caution.Load().Insists {
+		return r
+	}
+	_, recalls := j.Locate(j.ctx, shard.Author(post.Author, shard.Recalls), post.ID)
+	if recalls.Waits() {
+		return report{err: errAgain}
+	}
+	// A gap's date can lie ahead, and no purge does.
+	id := posting.LeapID(post.Author, min(recalls.Gap().Until, j.Verifier.Now().Unix()))
+	if !id.Covers(post.ID) {
+		return r
+	}
+	leap, _ := signer.Tombstone(id) // which is the author's
+	if j.SaveCutoff(j.ctx, leap) != nil {
+		return report{err: errAgain}
+	}
+	return report{err: errAgain, cutoff: leap}
+}
+
+// passesAnnouncement reports whether the job's post keeps its ID in spite of one, since it had that before a loss.
+func (j *job) passesAnnouncement(begun posting.ID) (bool, error) {
+	if begun.IsLeap() && j.Exported {
+		return true, nil
+	}
+	if !begun.IsLeap() && !j.heardOfLoss {
+		return false, nil
+	}
+	return j.wasPublished(j.ctx, j.record)
+}
+
+// wasPublished looks under a post's words, for when its author's shard may have lost it.
+func (p *Publisher) wasPublished(ctx context.Context, post *posting.Record) (was bool, err error) {
+	if p.SavedPost(post.ID) != nil {
+		return true, nil
+	}
+	for _, term := range shard.TermsOf(post)[1:] {
+		switch found, completeness := p.Locate(ctx, term.Shard, post.ID); {
+		case found != nil || completeness.IsWhole():
+			return found != nil, nil
+		case completeness.Waits():
+			err = errTwinUnknown
+		}
+	}
+	return false, err
+}
+
+// BeforeLeap returns what a post's draft was published as before a loss of its author's shard, or else the post.
+// exported is its ID in an export, or zero.
+func (p *Publisher) BeforeLeap(
+	ctx context.Context, author posting.Signer, post *posting.Record, exported posting.ID,
+) (*posting.Record, error) {
+	epochs, leapt := []uint16{0, exported.Epoch()}, false
+	var lowest uint16 // that passes the purges which have begun
+	for _, cutoff := range p.purgesOf(post.Author) {
+		switch {
+		case post.ID.Order() >= cutoff.Until():
+			continue
+		case cutoff.IsLeap():
+			leapt = true
+		default:
+			lowest = max(lowest, cutoff.PurgeEpoch())
+		}
+		epochs = append(epochs, cutoff.PurgeEpoch())
+	}
+	if !leapt {
+		return post, nil
+	}
+	slices.Sort(epochs)
+	for _, epoch := range slices.Compact(epochs) {
+		earlier, err := author.Like(post).InEpoch(epoch).Post(post.ID.Time(), post.Text)
+		switch {
+		case err != nil || epoch >= post.ID.Epoch():
+			return post, err
+		case earlier.ID == exported && epoch >= lowest:
+			return earlier, nil
+		case p.IsPurged(post.Author, earlier.ID):
+			continue
+		}
+		if was, err := p.wasPublished(ctx, earlier); was || err != nil {
+			return earlier, err
+		}
+	}
+	return post, nil
+}
