@@ -297,6 +297,26 @@ func TestARestoreKeepsEqualPostsApart(t *testing.T) {
 	})
 }
 
+func TestExportsFromAroundARestoreMakeEachPostOnce(t *testing.T) {
+	asMover(t, func(m mover) {
+		m.post("beans", someDay)
+		m.post("ferry", someDay)
+		before := m.export()
+		m.delete(m.has("beans", "ferry")...)
+		m.importing(importFlags{restore: true}, before)
+		m.post("ferry", someDay.Add(5*time.Microsecond))
+		after := m.export()
+
+		for i, files := range [][]string{{before, after, before, after}, {after, before, after}} {
+			moved := m.as(fmt.Sprint("key", i))
+			for _, file := range files {
+				moved.importing(importFlags{}, file)
+			}
+			moved.has("beans", "ferry", "ferry")
+		}
+	})
+}
+
 // loseUnder takes posts from a word on every member's disk.
 func (m mover) loseUnder(word string, members []*world.Peer, ids []string) {
 	m.w.Tune = nil // or they would come back as phones

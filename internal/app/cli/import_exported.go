@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -15,8 +16,8 @@ import (
 // exportedRows tell which of the network's posts an export accounts for.
 type exportedRows struct {
 	lineages map[posting.Lineage]bool
-	// unedited leaves out the microseconds, which a restore changes.
-	unedited map[archive.Fingerprint]bool
+	// unedited has the orders of equal rows. Its key leaves out the microseconds, which a restore changes.
+	unedited map[archive.Fingerprint][]uint64
 }
 
 // idOf returns the zero ID for a line that has none.
@@ -32,17 +33,50 @@ func content(text string, at time.Time, labels []string, payload []byte) archive
 
 func (rows *exportedRows) add(row archive.Record) {
 	if rows.lineages == nil {
-		rows.lineages, rows.unedited = map[posting.Lineage]bool{}, map[archive.Fingerprint]bool{}
+		rows.lineages, rows.unedited = map[posting.Lineage]bool{}, map[archive.Fingerprint][]uint64{}
 	}
 	rows.lineages[idOf(row.Native.ID).Lineage()] = true
 	if row.Native.Edited.IsZero() {
-		rows.unedited[content(row.Text, row.Time.Truncate(time.Second), row.Native.Labels, row.Native.Payload)] = true
+		key := roughRow(row)
+		rows.unedited[key] = append(rows.unedited[key], posting.OrderAt(row.Time))
 	}
 }
 
 func (rows *exportedRows) accountFor(post api.Post) bool {
-	return rows.lineages[idOf(post.ID).Lineage()] ||
-		post.Edited.IsZero() && rows.unedited[content(post.Text, post.Time.Truncate(time.Second), post.Labels, post.Payload)]
+	return rows.lineages[idOf(post.ID).Lineage()] || post.Edited.IsZero() && rows.unedited[roughPost(post)] != nil
+}
+
+func roughRow(row archive.Record) archive.Fingerprint {
+	return content(row.Text, row.Time.Truncate(time.Second), row.Native.Labels, row.Native.Payload)
+}
+
+func roughPost(post api.Post) archive.Fingerprint {
+	return content(post.Text, post.Time.Truncate(time.Second), post.Labels, post.Payload)
+}
+
+// shiftedCopy finds an unedited row's copy from an export on the other side of a restore. Equal rows and posts that
+// lack a match of their very microsecond are paired in order, so that no post stands for two rows.
+func (rows *exportedRows) shiftedCopy(there []api.Post, row archive.Record) (_ api.Post, found bool) {
+	key, own := roughRow(row), posting.OrderAt(row.Time)
+	isNear := func(order uint64) bool { return max(order, own)-min(order, own) < uint64(time.Millisecond.Microseconds()) }
+	unmatched, spare := map[uint64]bool{}, map[uint64]api.Post{}
+	for _, post := range there {
+		if order := posting.OrderAt(post.Time); isNear(order) && post.Edited.IsZero() && roughPost(post) == key {
+			spare[order] = post
+		}
+	}
+	for _, order := range rows.unedited[key] {
+		if _, isThere := spare[order]; !isThere && order < own && isNear(order) {
+			unmatched[order] = true
+		}
+	}
+	for _, order := range rows.unedited[key] {
+		delete(spare, order)
+	}
+	if orders := slices.Sorted(maps.Keys(spare)); len(unmatched) < len(orders) {
+		return spare[orders[len(unmatched)]], true
+	}
+	return api.Post{}, false
 }
 
 // planNative keeps a post that is there already out of the import, or taking that back would delete the original.
@@ -86,5 +120,8 @@ func (s *survey) versionAmong(there []api.Post, row archive.Record) (version api
 			return there[i], true
 		}
 	}
-	return version, false
+	if isEdited || s.restores { // a restore finds its own copies by redate
+		return version, false
+	}
+	return s.exported.shiftedCopy(there, row)
 }
