@@ -8,8 +8,10 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/node"
 )
 
 func TestKnownBugAFoundersSecondNetworkIsWholeUntilOldMembersCall(t *testing.T) {
@@ -21,6 +23,31 @@ func TestKnownBugAFoundersSecondNetworkIsWholeUntilOldMembersCall(t *testing.T) 
 		knownbug.Always(t, func() error {
 			if c.WrongAnswers(founder, []string{"fete"}, 1) > 0 {
 				return errors.New("a whole answer lacks a post of the first network")
+			}
+			return nil
+		})
+	})
+}
+
+// TestCallsFromAnotherNetworkDoNotStopATrueFounder has one socket.
+func TestKnownBugAStrangerWithTwoSocketsFlagsANewNetwork(t *testing.T) {
+	InWorld(t, 1, 1000, func(t *testing.T, w *World) {
+		founder, _ := w.Peers[0].Client().Overlay.Self()
+		w.Tune = func(cfg *node.Config) { cfg.Join = nil }
+		for range 2 {
+			stranger := w.Add().Client().Endpoint
+			go func() { _, _ = overlay.PingMethod.Call(w.Ctx, stranger, founder.Peer, overlay.Empty{}) }()
+		}
+		time.Sleep(Due)
+		w.Kill(w.Peers[1])
+		w.Kill(w.Peers[2])
+		w.Tune = nil
+		w.Grow(4)
+		w.Save(w.Peers[0], api.Draft{Text: "fete"})
+		time.Sleep(5 * time.Minute)
+		knownbug.Always(t, func() error {
+			if answer := Must(w.Peers[0].Search(w.Ctx, api.Request{Query: "fete"})); answer.Lost {
+				return errors.New("an answer is flagged for a loss that never was")
 			}
 			return nil
 		})
