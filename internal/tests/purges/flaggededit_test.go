@@ -19,3 +19,17 @@ func TestAnEditThatHasWaitedIsSavedThoughItsFlaggedShardLacksThePost(t *testing.
 		l.ExpectShown(l.words[1], post)
 	})
 }
+
+func TestAGuessIsHeldForAnEditThatOnlyItsTermsStillHave(t *testing.T) {
+	beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
+		post := l.Save(l.laptop, api.Draft{Text: l.words[0]})
+		l.RestartOffline(l.laptop, 0)
+		Must(l.laptop.Edit(l.Ctx, post.ID, api.Edit{Text: l.words[1]}))
+		l.RestartOffline(l.laptop, 0)
+		Must(l.phone.Edit(l.Ctx, post.ID, api.Edit{Text: l.words[0] + " again"}))
+		l.Drain(l.phone)
+		l.kill(l.phone)
+		Offline(l.laptop, false)
+		l.ExpectHeld(l.laptop, api.ByVersion)
+	})
+}
