@@ -11,7 +11,8 @@ import (
 
 func TestARelaysLogListsEachEditOfAPostOnce(t *testing.T) {
 	now, id := time.Now(), posting.FirstAt(1)
-	log, edits := newChangeLog(now), []wire.Edited{{ID: id, Revision: posting.Revision{1}}, {ID: id, Revision: posting.Revision{2}}}
+	log := newChangeLog(now)
+	edits := []wire.Edited{{ID: id, Revision: posting.Revision{1}}, {ID: id, Revision: posting.Revision{2}}}
 	for range 2 {
 		turns := []logTurn{{Changes: search.Changes{Edits: edits[:1]}}, {Changes: search.Changes{Edits: edits[1:]}}}
 		log.add(joinTurns(turns).Changes, 0, now, now)

@@ -169,7 +169,7 @@ func TestACrowdOfFollowersHearsOfLatePostsAndDeletesBelowWhatRelaysHold(t *testi
 // Their retractions would fill more than a message.
 func TestAStreamHearsOfAnOldDeleteAmongLongEdits(t *testing.T) {
 	Long(t)
-	InWorld(t, 8, 10000, func(t *testing.T, w *World) {
+	InWorld(t, 8, 10000, func(_ *testing.T, w *World) {
 		author, phone := w.Peers[0], w.Phone()
 		s := w.Watch(phone, "#tide")
 		posts := w.PublishAround(w.Peers[1:], 1, time.Second, tide)
