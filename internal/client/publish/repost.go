@@ -72,6 +72,8 @@ func (j *job) repost() error {
 	}
 	if j.isAhead(post) && j.latest.Sent { // the network's time has gone back, and the post will show at its date
 		return errSent
+	} else if j.caution.Load().Early && !j.Clock.Confirmed() { // its date would be another guess
+		return api.Errorf(api.ErrUnavailable, "the network's time is not known yet; confirm once this peer is online")
 	} else if j.isAhead(post) || j.caution.Load().Early {
 		date, labels = j.dateOrNow(j.first.Taken), j.withCurrentIDs(labels)
 	}

@@ -32,6 +32,24 @@ func TestAWrongClocksPostsKeepTheirIDsAndTheirThread(t *testing.T) {
 	}
 }
 
+func TestAnEarlyPostIsNotMadeAnewBeforeTheTimeIsKnown(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		w.RestartOffline(phone, -time.Hour)
+		post := w.Pend(phone, api.Draft{Text: "ferry"})
+		Offline(phone, false)
+		w.ExpectHeld(phone, api.ByClock)
+		w.RestartOffline(phone, -time.Hour)
+		if _, err := phone.Confirm(w.Ctx, post.ID); !errors.Is(err, api.ErrUnavailable) {
+			t.Errorf("a confirm while offline: %v", err)
+		}
+		Offline(phone, false)
+		if w.ExpectHeld(phone, api.ByClock)[0].ID != post.ID {
+			t.Error("it has another id, and a wrong date again")
+		}
+	})
+}
+
 func TestAThreadWithWrongDatesStaysTogetherOnceItIsConfirmed(t *testing.T) {
 	for _, ahead := range []time.Duration{time.Hour, -time.Hour} {
 		t.Run(ahead.String(), func(t *testing.T) {
