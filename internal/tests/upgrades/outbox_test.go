@@ -19,7 +19,8 @@ import (
 
 // testdata/make-outbox tells the story of these folders.
 func TestTheLaterReleasesPendingWritesAreSaved(t *testing.T) {
-	for _, release := range []string{"second-release", "third-release", "fourth-release", "fifth-release"} {
+	for _, ordinal := range []string{"second", "third", "fourth", "fifth", "sixth"} {
+		release := ordinal + "-release"
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
@@ -52,7 +53,10 @@ func TestTheLaterReleasesPendingWritesAreSaved(t *testing.T) {
 				if found := Must(w.Peers[1].People(w.Ctx, api.Request{Query: "egret"})); len(found.Results) != 1 {
 					t.Errorf("the pending profile: %+v", found)
 				}
-				if release == "fifth-release" {
+				if ordinal == "sixth" {
+					expectEditsAndFollows(w, kept)
+				}
+				if ordinal == "fifth" || ordinal == "sixth" {
 					list := Must(w.Peers[1].FollowMutes(w.Ctx, "", Must(w.Peers[0].Post(w.Ctx, kept.ID)).Results[0].Author, true))
 					if own := Must(w.Peers[0].Muted(w.Ctx)); len(own) != 20 || !slices.Equal(list.Keys, own) {
 						t.Errorf("it has muted %q, and its list has %q", own, list.Keys)
@@ -60,5 +64,18 @@ func TestTheLaterReleasesPendingWritesAreSaved(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func expectEditsAndFollows(w *World, edited api.Receipt) {
+	w.Expect("corrected", edited)
+	w.Expect("kept")
+	w.Expect("picnik")
+	if found := w.FindAll(w.Peers[1], "picnic noon", 50); len(found) != 1 {
+		w.T.Errorf("the saved edit is found %d times", len(found))
+	}
+	want := []string{fmt.Sprintf("%064x", 31)}
+	if follows := Must(w.Peers[0].Follows(w.Ctx, "")); !slices.Equal(follows.Keys, want) {
+		w.T.Errorf("it follows %q", follows.Keys)
 	}
 }
