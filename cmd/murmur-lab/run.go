@@ -138,7 +138,10 @@ func (o *runOptions) run(cmd *cobra.Command, name string) error {
 	if err != nil {
 		return err
 	}
-	config := run.Config{Settings: settings, Progress: &run.Progress{}, Stacks: cmd.ErrOrStderr(), Binary: o.binary, Adversary: hostile.New()}
+	config := run.Config{
+		Settings: settings, Progress: &run.Progress{}, Stacks: cmd.ErrOrStderr(),
+		Binary: o.binary, Adversary: hostile.New(),
+	}
 	if err := setPace(o.slow, o.lag, &config); err != nil {
 		return err
 	}

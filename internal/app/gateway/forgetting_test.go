@@ -47,7 +47,8 @@ func TestAGatewayThatHasForgottenAProfileShowsNoOlderOne(t *testing.T) {
 		w.Restart(gateway)
 		for range 30 {
 			time.Sleep(2 * time.Second)
-			byKey, byName := world.Must(gateway.Profile(w.Ctx, old.Key)), world.Must(gateway.People(w.Ctx, api.Request{Query: "heron"}))
+			byKey := world.Must(gateway.Profile(w.Ctx, old.Key))
+			byName := world.Must(gateway.People(w.Ctx, api.Request{Query: "heron"}))
 			for _, answer := range []api.Answer[api.Profile]{byKey, byName} {
 				if !answer.Partial || len(answer.Results) > 0 && answer.Results[0].Bio == "old" {
 					t.Fatalf("it answers %+v", answer)

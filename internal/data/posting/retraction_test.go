@@ -18,7 +18,8 @@ func TestARetractionSparesTheWordsOfItsEdit(t *testing.T) {
 	for i := range 500 {
 		longest.WriteRune('ァ' + rune(i*(i/83+1)%83))
 	}
-	edit, err := Signer{Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}.Edit(versions[0], time.Time{}, longest.String())
+	author := Signer{Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+	edit, err := author.Edit(versions[0], time.Time{}, longest.String())
 	if err != nil || len(edit.Words()) <= maxSpared || verifier.Verify(edit) != nil {
 		t.Errorf("an edit with more words than its retraction has room for: %v", err)
 	}

@@ -29,7 +29,8 @@ func TestTheJavaScriptModuleGivesAPostTheTermsThatAPeerDoes(t *testing.T) {
 		posts = slices.Concat(posts, c.finds, c.misses)
 	}
 	r := rand.New(rand.NewPCG(1, 2))
-	soup := strings.Split("storm|Don't|web3|1|200|000|#|#|@|$|.|,|'|_|:|/|-|+|·|・|~| | | | | |\u00a0|\u200b|\u200d|\u0301|™|＃|é|ß|"+
+	soup := strings.Split("storm|Don't|web3|1|200|000|#|#|@|$|.|,|'|_|:|/|-|+|·|・|~| | | | | |"+
+		"\u00a0|\u200b|\u200d|\u0301|™|＃|é|ß|"+
 		"🌧|🇫🇷|雨|カ|メ|ー|ｶ|지|น้ำ|وبال|مدرسة|ש\"ל|भू|Й|https://|example.org", "|")
 	for range 20_000 {
 		var post strings.Builder

@@ -121,7 +121,8 @@ func TestTheEndOfALaterLossLeavesAnEarlierDoubt(t *testing.T) {
 func TestDatesMoveOnWithAClockThatWasSlow(t *testing.T) {
 	h := inDoubt(lostSet).History
 	h.Gaps.Doubt, h.Loss = noon.Unix(), aLoss
-	if later := h.Redated(time.Hour); later.GapUntil() < noon.Add(time.Hour).Unix() || later.Loss.Until < later.GapUntil() {
+	later := h.Redated(time.Hour)
+	if later.GapUntil() < noon.Add(time.Hour).Unix() || later.Loss.Until < later.GapUntil() {
 		t.Errorf("the dates are %+v and %d", later.Gaps, later.Loss.Until)
 	}
 	if same := h.Redated(time.Second); !same.Equal(&h) {

@@ -179,10 +179,13 @@ func TestOnlyTheAuthorsOfALostMachineMayHaveChangedTheirNamesUnheard(t *testing.
 	for lost, want := range map[int]int{1: 0, 2: 1} {
 		w := newWorld()
 		w.Run.Machines, w.Lost = 3, []int{lost}
-		w.Past = history.Past{Seed: 1, Authors: 2, Profiles: 2, Version: 1, Texts: []string{"old"}, Until: w.Run.Epoch.Add(-time.Hour)}
+		w.Past = history.Past{
+			Seed: 1, Authors: 2, Profiles: 2, Version: 1, Texts: []string{"old"}, Until: w.Run.Epoch.Add(-time.Hour),
+		}
 		w.lookUp(history.Lookup{Query: workload.NewPast(w.Past).Author(1).Profile.Username})
 		if got := Run(&w.Record).Counts[SilentGap]; got != want {
-			t.Errorf("with machine %d lost, an answer that lacks an author of machine 1 makes %d silent gaps, want %d", lost, got, want)
+			t.Errorf("with machine %d lost, an answer that lacks an author of machine 1 makes %d silent gaps, want %d",
+				lost, got, want)
 		}
 	}
 }

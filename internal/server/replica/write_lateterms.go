@@ -160,7 +160,8 @@ func (r *Replica) keepOldPosts(entries []shard.Entry, bulk bool) error {
 	})
 }
 
-// findDeletes puts what follows them in the place of deleted or edited posts under late terms, and returns those that it is not sure of.
+// findDeletes puts what follows them in the place of deleted or edited posts under late terms.
+// It returns those that it is not sure of.
 // It does not wait until it is, since the author's shard may need this very copy to get a lease.
 func (r *Replica) findDeletes(ctx context.Context, entries []shard.Entry) (unsure []shard.Key) {
 	var looks errgroup.Group
