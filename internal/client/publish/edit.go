@@ -66,17 +66,17 @@ func (p *Publisher) NewestVersion(ctx context.Context, author posting.Key, id po
 	if id = p.Current(id); !id.By(author) {
 		return nil, api.Errorf(api.ErrForbidden, "the post is another identity's")
 	}
-	pending, err := p.newestPending(id)
+	pending, isAdopted, err := p.newestPending(id)
 	switch {
 	case err != nil:
 		return nil, err
-	case pending != nil && pending.IsOriginal():
+	case pending != nil && pending.IsOriginal() && !isAdopted:
 		return nil, errPostPending
 	case store.Peek(p.Store, func(tx store.Reader) bool { k, _ := keptIn(tx, id); return k.State == api.Deleted }):
 		return nil, errDeleted
 	}
 	found, sure := p.findOwn(ctx, author, id)
-	if pending, err = p.newestPending(id); err != nil { // it may have got its true date meanwhile
+	if pending, _, err = p.newestPending(id); err != nil { // it may have got its true date meanwhile
 		return nil, err
 	}
 	post := posting.Merge(posting.Merge(pending, p.SavedPost(id)), found)
@@ -91,12 +91,13 @@ func (p *Publisher) NewestVersion(ctx context.Context, author posting.Key, id po
 	return post, nil
 }
 
-func (p *Publisher) newestPending(id posting.ID) (pending *posting.Record, err error) {
-	err = p.ownTasks(&id, func(_ []byte, _ task, record *posting.Record) bool {
-		pending = posting.Merge(pending, record)
+// newestPending also reports whether a pending version was found on the network, so that the post is public already.
+func (p *Publisher) newestPending(id posting.ID) (pending *posting.Record, isAdopted bool, err error) {
+	err = p.ownTasks(&id, func(_ []byte, t task, record *posting.Record) bool {
+		pending, isAdopted = posting.Merge(pending, record), isAdopted || t.Adopted
 		return true
 	})
-	return pending, err
+	return pending, isAdopted, err
 }
 
 // Revise publishes an edit.
@@ -136,7 +137,7 @@ func (p *Publisher) awaitSignedAnew(ctx context.Context, edit *posting.Record) (
 	if j := p.jobOf(edit); j != nil {
 		return j.awaitRevision(ctx)
 	}
-	pending, err := p.newestPending(edit.ID) // first, since a job leaves its receipt as it leaves the outbox
+	pending, _, err := p.newestPending(edit.ID) // first, since a job leaves its receipt as it leaves the outbox
 	switch saved := p.SavedPost(edit.ID); {
 	case err != nil:
 		return "", err
