@@ -54,14 +54,15 @@ func EachExported(ctx context.Context, peer Peer, as string, each func(Post) err
 		}
 		return answer, err
 	}
+	author := "me" // a search for from:me waits for the last writes, and once is enough
 	for _, set := range []string{"", FollowsLabel} {
-		request := Request{Query: strings.TrimSpace("from:me " + set), Unmuted: true, Patient: true}
+		request := Request{Query: strings.TrimSpace("from:" + author + " " + set), Unmuted: true, Patient: true}
 		for page, err := range wholePages(ctx, search, request, exportPatience, errExportPartial) {
 			if err != nil {
 				return err
 			}
 			for _, post := range page {
-				as = post.Author // a name may be removed, or go to another key, before the next page
+				as, author = post.Author, post.Author // a name may be removed, or go to another key, before the next page
 				// Any post may have a set's label.
 				if posting.SetOf(post.Text, post.Labels) != set {
 					continue

@@ -51,3 +51,22 @@ func TestAnExportHasThePostThatItsPeerHasJustSaved(t *testing.T) {
 		}
 	})
 }
+
+func TestAnExportWaitsOnceWhileItsAuthorKeepsPosting(t *testing.T) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		w.Save(phone, api.Draft{Text: "storm"})
+		began, took := time.Now(), make(chan time.Duration, 1)
+		go func() {
+			Must(api.Export(w.Ctx, phone, "", io.Discard))
+			took <- time.Since(began)
+		}()
+		for len(took) == 0 {
+			w.Save(phone, api.Draft{Text: "storm"})
+			time.Sleep(time.Second / 2)
+		}
+		if waited := <-took; waited > 12*time.Second { // of virtual time, with the reads
+			t.Errorf("it took %v", waited)
+		}
+	})
+}
