@@ -2,20 +2,25 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/data/source"
 	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // A mover imports, edits and exports as one identity.
@@ -367,5 +372,96 @@ func TestAnImportLeavesOutAListOfMutes(t *testing.T) {
 	checkFiles(t, fileCase{
 		name: "posts.jsonl", want: []string{"a post"}, says: "2 of a list of mutes",
 		content: fmt.Sprintf(line+line+line, "", `"has:mutes"`, "", `"has:follows","has:mutes"`, "a post", `"has:mutes"`),
+	})
+}
+
+func TestExportsFromAroundAnArchivesEditMakeOnePost(t *testing.T) {
+	asMover(t, func(m mover) {
+		for i, c := range []struct {
+			first, second        string
+			isCorrected, isKnown bool
+		}{
+			{first: firstRow, isKnown: true},
+			{first: firstRow, isKnown: true, isCorrected: true},
+			{first: "7,canoe 555,1999-03-01 09:00,\n", isKnown: true},
+			{first: firstRow[1:]},
+			{first: m.threads("canoe 555"), second: m.threads("canoe 556")},
+		} {
+			name, old := fmt.Sprint("key", i), "canoe 555"
+			m := m.as(name)
+			if c.second == "" {
+				c.first = m.table(c.first)
+			}
+			m.importing(importFlags{}, c.first)
+			if c.isCorrected {
+				m.edit(m.has(old)[0], "canoe 554")
+				old = "canoe 554"
+			}
+			before := m.export()
+			later := m.table("7,canoe 556,1999-03-01 09:00:07," + time.Now().Format(time.RFC3339) + "\n")
+			m.importing(importFlags{newest: true}, cmp.Or(c.second, later))
+			m.has("canoe 556")
+			after := m.export()
+
+			newerFirst, olderFirst := m.as(name+"newer"), m.as(name+"older")
+			for _, file := range []string{after, before} {
+				m.importing(importFlags{restore: true}, file)
+				newerFirst.importing(importFlags{}, file)
+			}
+			m.has("canoe 556")
+			newerFirst.has("canoe 556")
+			olderFirst.importing(importFlags{}, before)
+			olderFirst.importing(importFlags{}, after)
+			olderFirst.has(old)
+			if c.isKnown { // or else one file cannot tell the versions from two posts
+				both := m.file("both.jsonl", string(slices.Concat(world.Must(os.ReadFile(before)), world.Must(os.ReadFile(after)))))
+				joined := m.as(name + "joined")
+				joined.importing(importFlags{}, both)
+				joined.has("canoe 556")
+				olderFirst.importing(importFlags{}, both)
+				olderFirst.has(old)
+			}
+		}
+	})
+}
+
+func TestAnExportKeepsApartThePostsOfOneServiceAndSecond(t *testing.T) {
+	asMover(t, func(m mover) {
+		for _, text := range []string{"canoe", "oars"} {
+			m.w.Save(m.peer, api.Draft{Text: text, Time: someDay, As: m.key, Payload: source.MarkOf("threads", time.Time{}).Payload()})
+		}
+		file := m.export()
+		for i := range 2 {
+			m.delete(m.has("canoe", "oars")[i])
+			m.importing(importFlags{restore: true}, file)
+		}
+		m.has("canoe", "oars")
+	})
+}
+
+func TestAPostCanBeEditedWhileItIsSentAgain(t *testing.T) {
+	world.InWorld(t, 6, 1000, func(t *testing.T, w *world.World) {
+		var stalls atomic.Bool
+		w.InterceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
+			if _, admits := request.(wire.Request[wire.Admit]); admits && stalls.Load() {
+				return nil, errors.New("not now")
+			}
+			return next()
+		})
+		m := mover{w: w, peer: w.Phone()}.as("first")
+		id := m.post("tram one", someDay)
+		laptop := m.onAnotherDevice()
+		time.Sleep(world.Due)
+		stalls.Store(true)
+		if receipt := world.Must(laptop.peer.Publish(w.Ctx, api.Draft{Again: id, As: m.key})); receipt.State != api.Pending {
+			t.Fatalf("%+v", receipt)
+		}
+		laptop.edit(id, "tram two")
+		stalls.Store(false)
+		w.Drain(laptop.peer)
+		m.has("tram two")
+		if found := w.FindAll(m.peer, "one", 10); len(found) > 0 {
+			t.Errorf("the first text is found: %q", found)
+		}
 	})
 }

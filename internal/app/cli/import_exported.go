@@ -8,6 +8,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/app/archive"
 	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/source"
 )
 
 // A line of Murmur's own export is known by its id. Its copy under another key or date has the id's lineage if the
@@ -18,6 +19,8 @@ type exportedRows struct {
 	lineages map[posting.Lineage]bool
 	// unedited has the orders of equal rows. Its key leaves out the microseconds, which a restore changes.
 	unedited map[archive.Fingerprint][]uint64
+	// editedAtSource has the rows whose marks name an edit, by their minute.
+	editedAtSource map[int64][]api.Post
 }
 
 // idOf returns the zero ID for a line that has none.
@@ -34,6 +37,10 @@ func content(text string, at time.Time, labels []string, payload []byte) archive
 func (rows *exportedRows) add(row archive.Record) {
 	if rows.lineages == nil {
 		rows.lineages, rows.unedited = map[posting.Lineage]bool{}, map[archive.Fingerprint][]uint64{}
+		rows.editedAtSource = map[int64][]api.Post{}
+	}
+	if mark, hasMark := source.Parse(row.Native.Payload); hasMark && mark.Edited > 0 {
+		rows.editedAtSource[minuteOf(row.Time)] = append(rows.editedAtSource[minuteOf(row.Time)], markAndTimes(row))
 	}
 	rows.lineages[idOf(row.Native.ID).Lineage()] = true
 	if row.Native.Edited.IsZero() {
@@ -58,7 +65,9 @@ func roughPost(post api.Post) archive.Fingerprint {
 // lack a match of their very microsecond are paired in order, so that no post stands for two rows.
 func (rows *exportedRows) shiftedCopy(there []api.Post, row archive.Record) (_ api.Post, found bool) {
 	key, own := roughRow(row), posting.OrderAt(row.Time)
-	isNear := func(order uint64) bool { return max(order, own)-min(order, own) < uint64(time.Millisecond.Microseconds()) }
+	isNear := func(order uint64) bool {
+		return max(order, own)-min(order, own) < uint64(time.Millisecond.Microseconds())
+	}
 	unmatched, spare := map[uint64]bool{}, map[uint64]api.Post{}
 	for _, post := range there {
 		if order := posting.OrderAt(post.Time); isNear(order) && post.Edited.IsZero() && roughPost(post) == key {
@@ -85,6 +94,11 @@ func (s *survey) planNative(row archive.Record, there []api.Post) plan {
 	case found && other.Text == row.Text:
 		return yieldTo(other, alreadyThere)
 	case found:
+		return yieldTo(other, otherVersion)
+	case s.exported.supersede(row):
+		return plan{leftOut: archive.Superseded}
+	}
+	if other, found := s.exported.archivesVersion(there, row); found {
 		return yieldTo(other, otherVersion)
 	}
 	return plan{draft: api.Draft{
