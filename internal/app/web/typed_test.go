@@ -51,3 +51,12 @@ func TestWhatWasSearchedForFitsAPhone(t *testing.T) {
 	page.until(`document.querySelector("#forms a").getBoundingClientRect().right <= 360`)
 	page.picture("loose-phone")
 }
+
+func TestAMentionOrALinkDoesNotSetAPostsDirection(t *testing.T) {
+	peer := &scriptedPeer{answers: map[string]api.Answer[api.Post]{}}
+	peer.setPages("strike", postsOf("@dana השביתה נמשכת?", "https://news.example/a השביתה נגמרה!"))
+	page := openScripted(t, peer)
+	page.fill("#query", "strike")
+	page.sees("#results .text", "@dana השביתה נמשכת?")
+	page.until(`document.querySelectorAll("#results .text:dir(rtl)").length === 2`)
+}

@@ -111,7 +111,8 @@ func FuzzALooseSearchFindsWhatTheExactOneDoes(f *testing.F) {
 }
 
 func TestALanguageTakesNoFormAway(t *testing.T) {
-	for _, typed := range []string{"ferry cancel", "Häuser canción", "storm ferry harbour cancel island captain wave travel"} {
+	const long = "storm ferry harbour cancel island captain wave travel"
+	for _, typed := range []string{"ferry cancel", "Häuser canción", long} {
 		for _, l := range languages {
 			with := Terms(Loosen(typed, l.tag))
 			for _, form := range Terms(Loosen(typed, "")) {

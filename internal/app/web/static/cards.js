@@ -1,6 +1,6 @@
 // Draws one result.
 import { deletePost } from "./compose.js";
-import { button, count, element, searchLink, setText } from "./dom.js";
+import { button, count, element, isolated, searchLink, setText } from "./dom.js";
 import { editPost } from "./edit.js";
 import { drawFollowButton, followKeyButton } from "./follows.js";
 import { ownerOf } from "./identity.js";
@@ -24,7 +24,7 @@ export function postCard(post) {
 export function profileCard(profile) {
   const extras = { isKnown: true, payload: profile.payload, below: element("p", { class: "vouched" }) };
   const corner = [followKeyButton(profile.key), muteButton(profile.key)];
-  return renewCard(card(profile.key, corner, profile.bio ? [profile.bio] : [], extras), profile);
+  return renewCard(card(profile.key, corner, profile.bio ? isolated(profile.bio) : [], extras), profile);
 }
 
 /** Draws what can change while the result stays the same: whose it is, whether it is muted or followed, and whether it is of today. */
@@ -79,8 +79,8 @@ function card(key, corner, text, { isKnown, payload, below } = {}) {
 function linkHashtags({ text, hashtags = [] }) {
   const characters = [...text];
   const cuts = [0, ...hashtags.flatMap(({ start, end }) => [start, end])];
-  return cuts.map((cut, i) => {
+  return cuts.flatMap((cut, i) => {
     const part = characters.slice(cut, cuts[i + 1]).join("");
-    return i % 2 ? searchLink(part, part, { dir: "auto" }) : part;
+    return i % 2 ? searchLink(part, part, { dir: "auto" }) : isolated(part);
   });
 }

@@ -27,6 +27,10 @@ export function button(label, onclick, attributes = {}) {
 /** A link to the posts that a query finds. */
 export const searchLink = (query, label, attributes = {}) => element("a", { href: `#${new URLSearchParams({ posts: query })}`, ...attributes }, label);
 
+/** A member's text, with each mention and link set apart, so that the words decide which way it runs. */
+export const isolated = (text) =>
+  text.split(/(https?:\/\/\S+|(?<![\p{L}\p{N}])@[\p{L}\p{M}\p{N}_@.-]*[\p{L}\p{M}\p{N}_])/u).map((part, i) => (i % 2 ? element("bdi", {}, part) : part));
+
 /** The second click of a double click lands on whatever the first has put under the pointer. */
 export const unlessDoubled = (act) => (event) => event.detail > 1 || act(event);
 

@@ -3,7 +3,7 @@ import { addActivity, pendingNote } from "./activity.js";
 import { call, explain, isRefusal, whyFailed } from "./api.js";
 import { draftButton } from "./compose.js";
 import { noteCancelledDelete } from "./deleted.js";
-import { arrange, button, byId, count, element, setText, showError, unlessDoubled } from "./dom.js";
+import { arrange, button, byId, count, element, isolated, setText, showError, unlessDoubled } from "./dom.js";
 import { keep, kept } from "./kept.js";
 import { fingerprint } from "./names.js";
 import { allPending, listChangeOf, loadPending, pendingWrites, postOf } from "./outbox.js";
@@ -59,7 +59,7 @@ function row(write) {
   const { kind, as, key, since, waiting, held } = write;
   return element("li", { tabindex: -1 },
     element("span", { class: "about" },
-      element("span", { class: "text", dir: "auto" }, describe(write)),
+      element("span", { class: "text", dir: "auto" }, ...isolated(describe(write) ?? "")),
       element("span", { class: "detail" }, `${listChangeOf(write) ? "List" : kinds[kind]} by ${as || fingerprint(key)}, ${moment.format(new Date(since))}; ${(kind === "edit" && editHolds[held]) || (holds[held] ?? waits[waiting])}`)),
     ...(held ? [button(confirmations[kind], unlessDoubled(() => confirm(write)))] : []),
     write.cancellable ? button("Cancel", unlessDoubled(() => cancel(write))) : element("span", { class: "detail" }, "Already sent"));
