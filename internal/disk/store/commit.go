@@ -197,7 +197,7 @@ func (c *committer) CommitTime() time.Duration { return time.Duration(c.commitTi
 
 func (c *committer) Backlogged() bool {
 	since := c.heldSince.Load()
-	if since == nil || c.waiting.Load() < backlogUpdates {
+	if since == nil || c.waiting.Load() < backlogUpdates || c.Stalled() {
 		return false
 	}
 	return max(c.CommitTime(), time.Since(*since))-time.Duration(c.lightTime.Load()) > backlogTime

@@ -102,7 +102,7 @@ type Store interface {
 	Stalled() bool
 	// CommitTime is how long the last commit took.
 	CommitTime() time.Duration
-	// Backlogged reports whether updates come faster than the disk takes them.
+	// Backlogged reports whether updates come faster than the disk takes them. Fewer would not help a stalled one.
 	Backlogged() bool
 	// Close waits for the calls in progress. It may be called again.
 	Close() error

@@ -1,6 +1,7 @@
 package disks_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -47,4 +48,43 @@ func TestANetworkRecoversWhenAllItsDisksThaw(t *testing.T) {
 		w.Drain(writer)
 		expectWhole(writer)
 	})
+}
+
+func TestTwoFrozenDisksOfFiveDoNotSlowAWriter(t *testing.T) {
+	InWorld(t, 5, 1000, func(t *testing.T, w *World) {
+		writer := w.Phone()
+		for _, p := range w.Peers[:2] {
+			p.Disk.SetSyncDelay(4 * time.Minute)
+		}
+		w.PendAll(writer, Numbered("storm w", 120), time.Second)
+		if pending := Must(writer.Pending(w.Ctx)); len(pending) > 0 {
+			t.Errorf("%d posts are pending", len(pending))
+		}
+		for _, p := range w.Peers[:2] {
+			p.Disk.SetSyncDelay(0)
+		}
+		time.Sleep(2 * time.Minute)
+	})
+}
+
+func TestAFrozenDiskKeepsNoNewcomerOut(t *testing.T) {
+	for frozen := range 3 { // a newcomer knocks at whichever follows it on the ring
+		t.Run(fmt.Sprint(frozen), func(t *testing.T) {
+			InWorld(t, 3, 1000, func(_ *testing.T, w *World) {
+				w.Peers[frozen].Disk.SetSyncDelay(4 * time.Minute)
+				w.PendAll(w.Peers[(frozen+1)%3], Numbered("storm w", 20), time.Second)
+				w.Peers[frozen].Disk.SetSyncDelay(0)
+				for _, newcomer := range []*Peer{w.Add(), w.Add()} {
+					w.Eventually("it has started", func() bool { return Must(newcomer.Status(w.Ctx)).Role != api.Client })
+				}
+				time.Sleep(time.Minute)
+				for _, newcomer := range w.Peers[3:] {
+					if !newcomer.Client().Overlay.IsMember() {
+						w.T.Error("a newcomer is still kept out")
+					}
+				}
+				time.Sleep(3 * time.Minute)
+			})
+		})
+	}
 }

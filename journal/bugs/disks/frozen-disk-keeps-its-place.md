@@ -15,3 +15,14 @@ It does not return as a missed replica while the disk is stalled.
 **Cost.** A goroutine that wakes every 3 s. For the 16 s or so before it resigns, a neighbour that stops still counts on its vote.
 
 **Tests.** `TestAFrozenDiskGivesUpItsPlace`. `TestANetworkRecoversWhenAllItsDisksThaw` guards the new risk, that all resign together.
+
+## Among five members or fewer
+
+Nobody can take the place there, so the peer stays. A second tester found two faults that follow from that.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| With two of five disks hung, a device that posted once a second got only `pending`. | Their stores counted as backlogged, so two answers in five asked it to slow down, whatever its pace. | A stalled store is not backlogged. | `TestTwoFrozenDisksOfFiveDoNotSlowAWriter` |
+| Newcomers stayed out for two minutes. | A member gives a turn only while it has its leases. | One whose disk is stalled lets them in. | `TestAFrozenDiskKeepsNoNewcomerOut` |
+
+**Not shown.** By reading, the step that a thaw releases goes by the time at which it began, so the peer might join again while it is behind.
