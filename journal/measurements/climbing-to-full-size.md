@@ -310,3 +310,26 @@ How long do posts take, which the last two runs of this size could not say? If t
 
 **Questions.** On a new seed, does any range still stop saving, now that one unfetched entry no longer ends a replica's other leases? If so, what do its replicas say? Do all machines stop?
 And why did the audit's first searches for the commonest words lack posts? That needs this size. On 600 members, 90 different searches at once for a word with 48 silent lanes were all whole, and a storm on 2,000 peers with 400 posts a second for one word kept the promises.
+
+**Answers,** at a61ae365 with seed 9611, on 20 machines, with the event at its full size. It was valid in every stage, slowed 24 times in the traffic, and took 47 minutes and 120 core-hours in its stages (138 as held). All machines stopped. **It failed.**
+
+| | This run | The one before, at 9e6acddb with seed 9101 |
+|---|--:|--:|
+| Writes pending in the audit | 44 | 45 |
+| Flagged answers of the audit that lacked a saved post | 15 | 42 |
+| Answers that lacked one with no flag | 0 | 0 |
+| Searches, p50 / p99, ms | 148 / 569 | 148 / 581 |
+| Flagged | 0.66% | 0.75% |
+| Saved, p50 / p95, s | 0.70 / 4.4 | 0.72 / 4.8 |
+| Age of the hot tag's newest result, p99, s | 4.9 | 3.1 |
+
+The seeds differ, so no row shows a gain. The last one is worse, and is not traced.
+
+**A date for each stretch was not enough.** Fifteen times a range had no quorum for writes for over 10 s. Thirteen recovered within 17 s, and one after 38 s. Its neighbour was stuck from 8 s, before the event, to the end.
+Its five replicas were honest, awake and agreed on their set. Each had often not heard a fellow's poll for 20 s, and none had finished copying any other. Two were in doubt, with a set still owed. The five pending writes that the report shows all waited there.
+
+**The first searches after the silence.** In four of the five that the report shows, the query was `the` or `a` alone. The reader's first calls came back after about 950 ms, and its relays were silent or busy for as long.
+It turned to the holders after 1,140 ms of its 1,250, or never. The fifth was for one millisecond of the event's word, over its lanes.
+
+**What went wrong with the run.** We gave it 5,000 peers a machine, where the last had 3,300. The fullest held 24 GB under a limit of 27 GiB, spent 59% of one sample on garbage collection, and slowed the common clock 80 times.
+We raised the limit to 30 GiB in the running processes as the traffic ended. One machine also lost up to 62% of its processor time to its host. Thirty machines would have cost less. A peer holds 4 MB.
