@@ -63,6 +63,8 @@ type job struct {
 	anchored bool
 	// heardOfLoss says that one of the author's replicas has named a loss, and sought that the job has looked into it.
 	heardOfLoss, sought bool
+	// traced says that a post's terms have shown no later version of it.
+	traced bool
 	// planned is an edit's, until the peer stops.
 	planned planned
 	// interrupted says that the job was stopped for a delete, which must find its task.

@@ -4,23 +4,17 @@ import (
 	"context"
 	"slices"
 
-	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // An author's shard may have lost a purge, which a returner or a recheck can bring back at any time. So a post that is
 // dated back into the gap takes an epoch that no such purge has, and the shard is told of that leap first.
 
-var errTwinUnknown = api.Errorf(api.ErrUnavailable,
-	"too few replicas answer to tell whether the post was published before a loss; try again")
-
 // withLeap puts the leap that a backdated post has yet to pass in the place of what has come of its admission.
 func (j *job) withLeap(r report) report {
 	post := j.subject
-	isThere := r.admission != nil && r.admission.Slot.Number == wire.FreeSlot
-	if !j.heardOfLoss || j.unheard(post) == 0 || !j.heedsBegunPurges() || isThere || r.cutoff != nil || len(r.met) > 0 {
+	if !j.mayBeLost(r) || r.cutoff != nil || j.unheard(post) == 0 || !j.heedsBegunPurges() {
 		return r
 	}
 	signer, signs := j.secretOf(post.Author)
@@ -59,15 +53,8 @@ func (p *Publisher) wasPublished(ctx context.Context, post *posting.Record) (was
 	if p.SavedPost(post.ID) != nil {
 		return true, nil
 	}
-	for _, term := range shard.TermsOf(post)[1:] {
-		switch found, completeness := p.Locate(ctx, term.Shard, post.ID); {
-		case found != nil || completeness.IsWhole():
-			return found != nil, nil
-		case completeness.Waits():
-			err = errTwinUnknown
-		}
-	}
-	return false, err
+	trace, err := p.sureTraceOf(ctx, post)
+	return trace != nil, err
 }
 
 // BeforeLeap returns what a post's draft was published as before a loss of its author's shard, or else the post.

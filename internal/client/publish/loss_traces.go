@@ -1,0 +1,65 @@
+package publish
+
+import (
+	"context"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/proto/wire"
+)
+
+// A draft may have been published, and then deleted or edited, before its author's shard had a loss. Its terms
+// would acknowledge it all the same, so they are asked before it goes out.
+
+var errTraceUnknown = api.Errorf(api.ErrUnavailable,
+	"too few replicas answer to tell whether the post was published before a loss; try again")
+
+// sureTraceOf is traceOf for a post that may be new. A saved one has left a trace at every term, so one that is whole
+// can tell.
+func (p *Publisher) sureTraceOf(ctx context.Context, post *posting.Record) (trace *posting.Record, err error) {
+	for _, term := range shard.TermsOf(post)[1:] {
+		switch found, completeness := p.Locate(ctx, term.Shard, post.ID); {
+		case completeness.IsWhole() || found != nil && found.Supersedes(post):
+			return found, nil
+		case found != nil:
+			trace = found
+		case completeness.Waits():
+			err = errTraceUnknown
+		}
+	}
+	if trace != nil {
+		return trace, nil
+	}
+	return nil, err
+}
+
+// mayBeLost reports whether an admission has met a loss, and no version of the job's record.
+func (j *job) mayBeLost(r report) bool {
+	isThere := r.admission != nil && r.admission.Slot.Number == wire.FreeSlot
+	return j.heardOfLoss && !isThere && len(r.met) == 0
+}
+
+// withTrace adds to what has come of a post's admission the later version that its terms show.
+func (j *job) withTrace(r report) report {
+	post := j.subject
+	if post.Kind != posting.Post || j.traced || j.unheardOf || j.isDuty() || !j.mayBeLost(r) || r.cutoff != nil {
+		return r
+	}
+	trace, err := j.sureTraceOf(j.ctx, post)
+	switch {
+	case err != nil:
+		return report{err: errAgain}
+	case trace != nil && trace.IsDelete():
+		j.sought = true // whoever made that delete has seen to the other versions
+		return report{err: errAgain, met: []*posting.Record{trace}}
+	case trace == nil || !trace.Supersedes(post) || post.IsEdit(): // holdIfContested decides among edits
+		j.traced = true
+		return r
+	case !trace.IsRetraction():
+		return report{err: errAgain, met: []*posting.Record{trace}}
+	}
+	strays, err := j.seek(j.ctx, wire.Seek{Author: post.Author, Low: post.ID, High: post.ID})
+	j.traced = err == nil
+	return report{err: errAgain, met: strays}
+}
