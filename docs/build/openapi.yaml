@@ -831,6 +831,7 @@ components:
         request_id: {type: string, maxLength: 128, description: At most 128 bytes of UTF-8. A repeat with the same one makes no second post.}
         import: {type: string, maxLength: 128, description: At most 128 bytes of UTF-8. Names a batch that can be deleted as one. Only this peer knows it.}
         replaces: {type: array, items: {type: string}, description: "The ids of older versions, whose imports this post of an import joins."}
+        exported_as: {type: string, description: "A local identity's post's id in an export, which it so keeps where the network has lost all of it."}
         again: {type: string, description: "The id of a local identity's post, which is sent to its words again as the network has it. Takes no other field but as."}
         edit_of:
           type: object

@@ -47,6 +47,9 @@ type Account struct {
 	// withdrawals has the IDs of those that are waiting to be cleared up after.
 	withdrawals sync.Map
 
+	// lossLooks has a *sync.Once for each import's look for a loss of its author's shard.
+	lossLooks sync.Map
+
 	// chores read followed lists and bring old data up to date, until ctx ends.
 	chores async.Group
 	ctx    context.Context

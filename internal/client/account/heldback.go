@@ -34,6 +34,9 @@ func (a *Account) composePost(
 	ctx context.Context, author posting.Signer, d api.Draft, epoch uint16,
 ) (*posting.Record, error) {
 	post, err := a.publisher.Compose(author, d)
+	if err == nil && a.leapsAhead(ctx, author, post, d) {
+		post, err = a.publisher.Compose(author, d)
+	}
 	if err == nil && epoch > post.ID.Epoch() {
 		post, err = author.Like(post).InEpoch(epoch).Post(d.Time, d.Text)
 	}

@@ -21,20 +21,28 @@ func (j *job) withLeap(r report) report {
 	if !signs || j.Exported || j.caution.Load().Insists {
 		return r
 	}
-	_, recalls := j.Locate(j.ctx, shard.Author(post.Author, shard.Recalls), post.ID)
+	if leap, err := j.Leap(j.ctx, signer, post.ID); err != nil || leap != nil {
+		return report{err: errAgain, cutoff: leap}
+	}
+	return r
+}
+
+// Leap saves and returns the leap that a post has yet to pass, if its author's shard has a loss that calls for one.
+func (p *Publisher) Leap(ctx context.Context, author posting.Signer, post posting.ID) (*posting.Record, error) {
+	_, recalls := p.Locate(ctx, shard.Author(author.Key(), shard.Recalls), post)
 	if recalls.Waits() {
-		return report{err: errAgain}
+		return nil, errAgain
 	}
 	// A gap's date can lie ahead, and no purge does.
-	id := posting.LeapID(post.Author, min(recalls.Gap().Until, j.Verifier.Now().Unix()))
-	if !id.Covers(post.ID) {
-		return r
+	id := posting.LeapID(author.Key(), min(recalls.Gap().Until, p.Verifier.Now().Unix()))
+	if !id.Covers(post) {
+		return nil, nil
 	}
-	leap, _ := signer.Tombstone(id) // which is the author's
-	if j.SaveCutoff(j.ctx, leap) != nil {
-		return report{err: errAgain}
+	leap, _ := author.Tombstone(id) // which is the author's
+	if err := p.SaveCutoff(ctx, leap); err != nil {
+		return nil, err
 	}
-	return report{err: errAgain, cutoff: leap}
+	return leap, nil
 }
 
 // passesAnnouncement reports whether the job's post keeps its ID in spite of one, since it had that before a loss.

@@ -138,7 +138,7 @@ func (j *job) meetCutoff(cutoff *posting.Record) {
 		j.dropWithdrawn(ErrSetPurged)
 		return
 	}
-	if inRequest && purges && j.unlessDropped(j.endIfUntold) != nil {
+	if inRequest && purges && j.unlessDropped(func() error { return j.endIfUntold(cutoff.ID) }) != nil {
 		return
 	}
 	cameFirst := !purges && (inRequest || j.wasOnlineAfter(cutoff.ID))
@@ -147,12 +147,12 @@ func (j *job) meetCutoff(cutoff *posting.Record) {
 }
 
 // endIfUntold ends the job of a purged post whose ID nobody knows, and returns why. It needs the lock of fate.
-func (j *job) endIfUntold() error {
+func (j *job) endIfUntold(met posting.ID) error {
 	switch _, signs := j.secretOf(j.record.Author); {
 	case !j.untold || !signs:
 	case !j.inOutbox.Load():
 		j.drop(ErrPurged)
-	case j.unheardOf: // any other may be one that has been deleted, which only its request can look into
+	case j.unheardOf || met.IsLeap(): // any other may be one that has been deleted, which only its request can look into
 		_ = j.repost() // or else it is held
 	}
 	return j.dropped

@@ -23,8 +23,9 @@ The epoch is the top ten bits of the gap's date in seconds. That is over 400, an
 - A new epoch is a new id, so an import would have doubled every post that the words still show. A draft is therefore looked for under its words, until one of them is whole, and keeps the id that it has there.
 - Where all of a post is lost, an export would no longer have given its ids back, and replies would have lost their parents. So an import names the id of each line, and the post keeps that.
 - A purge that began under a flag checked only for another of the same epoch. Epochs now jump, so it is held for any that is not lower.
+- At first only a post's own job made the leap. Just after a loss that took 3 s, by when the request had been answered, so the post was held. An import, and a draft of a purged date, now look for a loss before they are signed. A lone post can still be held so on a slow link.
 
-**Cost.** Only an author with a loss pays. A post that is dated back into the gap needs the network and about three more reads, and the first also a write and a second slot. It gets another id if it is exported to another network.
+**Cost.** Each import, and each draft of a purged date, takes one more read. Under a loss, a post that is dated back into the gap needs the network and about three more reads, and the first also a write and a second slot. It gets another id if it is exported to another network.
 One that was already pending, as under the flag, is held as `purge` though there may have been none, since only its member may change its id. After a leap about 590 epochs are left, and not 1,023.
 
 **What is left.** The lost purge still deletes
