@@ -53,16 +53,17 @@ func (j *job) passesAnnouncement(begun posting.ID) (bool, error) {
 	if !begun.IsLeap() && !j.heardOfLoss {
 		return false, nil
 	}
-	return j.wasPublished(j.ctx, j.record)
+	return j.wasPublished(j.ctx, j.record, begun.IsLeap())
 }
 
-// wasPublished looks under a post's words, for when its author's shard may have lost it.
-func (p *Publisher) wasPublished(ctx context.Context, post *posting.Record) (was bool, err error) {
+// wasPublished looks under a post's words, for when its author's shard may have lost it. ifUnknown is the answer if
+// all of those have a loss too. A leap then takes it for published, or their holders' return could double it.
+func (p *Publisher) wasPublished(ctx context.Context, post *posting.Record, ifUnknown bool) (was bool, err error) {
 	if p.SavedPost(post.ID) != nil {
 		return true, nil
 	}
-	trace, err := p.sureTraceOf(ctx, post)
-	return trace != nil, err
+	trace, isNew, err := p.sureTraceOf(ctx, post)
+	return trace != nil || ifUnknown && !isNew && err == nil, err
 }
 
 // BeforeLeap returns what a post's draft was published as before a loss of its author's shard, or else the post.
@@ -97,7 +98,7 @@ func (p *Publisher) BeforeLeap(
 		case p.IsPurged(post.Author, earlier.ID):
 			continue
 		}
-		if was, err := p.wasPublished(ctx, earlier); was || err != nil {
+		if was, err := p.wasPublished(ctx, earlier, epoch >= lowest); was || err != nil {
 			return earlier, err
 		}
 	}

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -16,12 +17,15 @@ var errTraceUnknown = api.Errorf(api.ErrUnavailable,
 	"too few replicas answer to tell whether the post was published before a loss; try again")
 
 // sureTraceOf is traceOf for a post that may be new. A saved one has left a trace at every term, so one that is whole
-// can tell.
-func (p *Publisher) sureTraceOf(ctx context.Context, post *posting.Record) (trace *posting.Record, err error) {
+// can tell. If all have a loss, there is no trace, and yet isNew is false.
+func (p *Publisher) sureTraceOf(
+	ctx context.Context, post *posting.Record,
+) (trace *posting.Record, isNew bool, err error) {
 	for _, term := range shard.TermsOf(post)[1:] {
 		switch found, completeness := p.Locate(ctx, term.Shard, post.ID); {
 		case completeness.IsWhole() || found != nil && found.Supersedes(post):
-			return found, nil
+			trace = cmp.Or(found, trace)
+			return trace, trace == nil, nil
 		case found != nil:
 			trace = found
 		case completeness.Waits():
@@ -29,9 +33,9 @@ func (p *Publisher) sureTraceOf(ctx context.Context, post *posting.Record) (trac
 		}
 	}
 	if trace != nil {
-		return trace, nil
+		err = nil
 	}
-	return nil, err
+	return trace, false, err
 }
 
 // mayBeLost reports whether an admission has met a loss, and no version of the job's record.
@@ -46,7 +50,7 @@ func (j *job) withTrace(r report) report {
 	if post.Kind != posting.Post || j.traced || j.unheardOf || j.isDuty() || !j.mayBeLost(r) || r.cutoff != nil {
 		return r
 	}
-	trace, err := j.sureTraceOf(j.ctx, post)
+	trace, _, err := j.sureTraceOf(j.ctx, post)
 	switch {
 	case err != nil:
 		return report{err: errAgain}

@@ -78,29 +78,58 @@ func TestPostsThatTheirAuthorsShardHasLostKeepTheirIDsInAnImport(t *testing.T) {
 	})
 }
 
+// lostWord returns a word whose replicas die with those of the author's shard.
+func (l *lostShard) lostWord() string {
+	isLost := func(word string) bool {
+		at := shard.Word(word).Shard.Position()
+		return !slices.ContainsFunc(l.members[shardHolders:], func(p *Peer) bool {
+			return p.PlaceFrom(at) < l.members[ring.Replicas-1].PlaceFrom(at)
+		})
+	}
+	words := Numbered("lost", 500)
+	return words[slices.IndexFunc(words, isLost)]
+}
+
 func TestExportedPostsKeepTheirIDsWhereAllOfThemIsLost(t *testing.T) {
+	expectSameIDs(t, func(d *api.Draft, id string) { d.ExportedAs = id })
+}
+
+func TestAnArchivesPostsKeepTheirIDsWhereAllOfThemIsLost(t *testing.T) {
+	expectSameIDs(t, func(*api.Draft, string) {})
+}
+
+func expectSameIDs(t *testing.T, export func(d *api.Draft, id string)) {
 	beforeALoss(t, member, func(t *testing.T, l *lostShard) {
-		old := time.Now().Add(-time.Hour)
-		isLost := func(word string) bool {
-			at := shard.Word(word).Shard.Position()
-			return !slices.ContainsFunc(l.members[shardHolders:], func(p *Peer) bool {
-				return p.PlaceFrom(at) < l.members[ring.Replicas-1].PlaceFrom(at)
-			})
-		}
-		words := Numbered("lost", 500)
-		word := words[slices.IndexFunc(words, isLost)]
+		old, word := time.Now().Add(-time.Hour), l.lostWord()
 		drafts := []api.Draft{{Text: word, Time: old}, {Text: word, Time: old.Add(time.Second)}}
-		for i, draft := range drafts {
-			drafts[i].ExportedAs = l.Save(l.phone, draft).ID
-		}
+		ids := []string{l.Save(l.phone, drafts[0]).ID, l.Save(l.phone, drafts[1]).ID}
 		l.lose(l.phone)
-		for _, draft := range drafts {
-			if id := l.Save(l.laptop, draft).ID; id != draft.ExportedAs {
-				t.Errorf("%s has become %s", draft.ExportedAs, id)
+		for i, draft := range drafts {
+			export(&draft, ids[i])
+			if id := l.Save(l.laptop, draft).ID; id != ids[i] {
+				t.Errorf("%s has become %s", ids[i], id)
 			}
 			l.Save(l.laptop, api.Draft{Text: l.words[0], Time: draft.Time}) // so that the second meets a leap
 		}
 	})
+}
+
+func TestKnownBugALostPurgeThatReturnsDeletesAnImportWhoseWordsWereLostToo(t *testing.T) {
+	beforeALoss(t, member, func(t *testing.T, l *lostShard) {
+		draft := api.Draft{Text: l.lostWord(), Time: time.Now().Add(-time.Hour)}
+		l.Purge(l.phone, api.Purge{All: true})
+		l.lose(l.phone)
+		l.Save(l.laptop, draft)
+		l.bringBack()
+		knownbug.Always(t, func() error { return l.missUnder(draft.Text) })
+	})
+}
+
+func (l *lostShard) missUnder(word string) error {
+	if len(l.FindAll(l.laptop, word, 1)) == 0 {
+		return errors.New("the post was saved after the purge had ended, and is gone")
+	}
+	return nil
 }
 
 func TestKnownBugALostPurgeThatReturnsDeletesAnAppsImport(t *testing.T) {
@@ -111,11 +140,6 @@ func TestKnownBugALostPurgeThatReturnsDeletesAnAppsImport(t *testing.T) {
 		Must(App(l.laptop).Publish(l.Ctx, draft))
 		l.Drain(l.laptop)
 		l.bringBack()
-		knownbug.Always(t, func() error {
-			if len(l.FindAll(l.laptop, l.words[0], 1)) == 0 {
-				return errors.New("the post was saved after the purge had ended, and is gone")
-			}
-			return nil
-		})
+		knownbug.Always(t, func() error { return l.missUnder(draft.Text) })
 	})
 }

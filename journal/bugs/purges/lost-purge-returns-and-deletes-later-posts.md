@@ -21,7 +21,8 @@ The epoch is the top ten bits of the gap's date in seconds. That is over 400, an
 **Found on the way.**
 
 - A new epoch is a new id, so an import would have doubled every post that the words still show. A draft is therefore looked for under its words, until one of them is whole, and keeps the id that it has there.
-- Where all of a post is lost, an export would no longer have given its ids back, and replies would have lost their parents. So an import names the id of each line, and the post keeps that.
+- A tester then imported an archive again where all of its words were lost too, and brought the holders back. Each post showed twice, and a deleted one showed again. Nothing can tell such a draft from a new one, and that harm needs no purge at all. So only a draft that a whole word lacks takes the leap.
+- An export from another network would no longer have kept its ids, and replies would have lost their parents. So an import names the id of each line, and the post keeps that.
 - A purge that began under a flag checked only for another of the same epoch. Epochs now jump, so it is held for any that is not lower.
 - At first only a post's own job made the leap. Just after a loss that took 3 s, by when the request had been answered, so the post was held. An import, and a draft of a purged date, now look for a loss before they are signed. A lone post can still be held so on a slow link.
 
@@ -31,7 +32,8 @@ One that was already pending, as under the flag, is held as `purge` though there
 **What is left.** The lost purge still deletes
 
 - an app's backdated post. Its peer cannot sign a leap, and without one the app's next purge could miss the post;
+- a post that has no words, or only such as have a loss too, which in a small network is most posts;
 - a post that was confirmed under the flag, one that keeps its id as above, and one that was not backdated but waited offline since before the purge;
 - the posts after a second loss of one shard, if more purges lie between the two than spans of 49 days. Their epochs have then outrun the date.
 
-**Tests.** `TestALostPurgeThatReturnsSparesWhatWasImportedSince`, `TestAPostThatWaitedOutAFlagIsHeldForALostPurge`, `TestPostsThatTheirAuthorsShardHasLostKeepTheirIDsInAnImport`, `TestExportedPostsKeepTheirIDsWhereAllOfThemIsLost`, and the expected failure `TestKnownBugALostPurgeThatReturnsDeletesAnAppsImport`.
+**Tests.** `TestALostPurgeThatReturnsSparesWhatWasImportedSince`, `TestAPostThatWaitedOutAFlagIsHeldForALostPurge`, `TestPostsThatTheirAuthorsShardHasLostKeepTheirIDsInAnImport`, `TestExportedPostsKeepTheirIDsWhereAllOfThemIsLost`, `TestAnArchivesPostsKeepTheirIDsWhereAllOfThemIsLost`, and the expected failures `TestKnownBugALostPurgeThatReturnsDeletesAnImportWhoseWordsWereLostToo` and `TestKnownBugALostPurgeThatReturnsDeletesAnAppsImport`.
