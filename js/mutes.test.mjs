@@ -66,7 +66,7 @@ test("a listed key is posted anew, and then its old record is deleted unless tha
   const posts = [keys.slice(0, 16), [keys[16]]].map((some, id) => ({ id, labels: ["has:mutes"], payload: payloadOf(some) }));
   for (const [added, writes] of [
     [[keys[16]], ["post 1", "delete 1"]],
-    [keys.slice(0, 17), ["post 16", "delete 0", "post 1", "delete 1"]],
+    [keys.slice(0, 17), ["post 1", "delete 1", ...Array(16).fill("post 1")]],
     [keys.slice(1, 17), ["post 1", "delete 1", ...Array(15).fill("post 1")]],
   ]) {
     /** @type {string[]} */

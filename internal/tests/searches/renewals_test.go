@@ -2,6 +2,7 @@ package searches_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,18 +47,21 @@ func TestAPublishingRenewsOnlyWhatHasBeenMutedSinceTheLast(t *testing.T) {
 	InWorld(t, 6, 2, func(t *testing.T, w *World) {
 		phone := w.Phone()
 		const count = 2*keyset.PackSize + 1
-		for range 2 { // the second round renews every key, and its repeats go on from where the rate stops them
+		var want []string
+		// The second round gives every key an entry, and its repeats go on from where the rate stops them.
+		for round, posts := range []int{3, count} {
 			mutePests(w, phone, count)
 			NextPeriod()
 			for try := 0; ; try++ {
 				if _, err := phone.PublishMutes(w.Ctx, "", true); err == nil {
 					break
-				} else if !errors.As(err, new(*api.RateLimitError)) || try == 3 {
+				} else if !errors.As(err, new(*api.RateLimitError)) || try == posts {
 					t.Fatal(err)
 				}
 				NextPeriod()
 			}
-			expectPublic(w, phone, pests(0, count)...)
+			want = append(want, pests(0, count-round)...) // the packs stay, and the one entry is replaced
+			expectPublic(w, phone, slices.Sorted(slices.Values(want))...)
 		}
 		before := recordsOf(w, phone)
 		NextPeriod()
