@@ -60,19 +60,31 @@ func (m muter) authorOf(ctx context.Context, id string) (string, error) {
 	return "", api.Errorf(api.ErrNotFound, "there is no such post. It may have been deleted")
 }
 
-// onlyBearer reads one page, since exact usernames come first.
-func (m muter) onlyBearer(ctx context.Context, username string, list lister) (string, error) {
+// bearersOf returns the keys of those who have a username, and whether it may lack some. Exact names come first, but
+// only as far as people are ranked. So if they fill the first page, it reads to the end, or to a second
+// bearer unless all are wanted.
+func (m muter) bearersOf(ctx context.Context, username string, all bool) (keys []string, partial bool, _ error) {
 	name, err := text.FoldUsername(username)
 	if err != nil {
-		return "", api.Errorf(api.ErrInvalid, "%w", err)
+		return nil, false, api.Errorf(api.ErrInvalid, "%w", err)
 	}
-	answer, err := m.me.People(ctx, api.Request{Query: username, As: m.as, Unmuted: true})
-	var keys []string
-	for _, profile := range answer.Results {
-		if other, _ := text.FoldUsername(profile.Username); other == name { // one that does not fold is another
-			keys = append(keys, text.Printable(profile.Key))
+	for request := (api.Request{Query: username, As: m.as, Unmuted: true}); ; {
+		page, err := m.me.People(ctx, request)
+		for _, profile := range page.Results {
+			if other, _ := text.FoldUsername(profile.Username); other == name { // one that does not fold is another
+				keys = append(keys, text.Printable(profile.Key))
+			}
 		}
+		hasOthers := request.Cursor == "" && len(keys) < len(page.Results)
+		if err != nil || page.Partial || page.Next == nil || hasOthers || !all && len(keys) > 1 {
+			return keys, page.Partial, err
+		}
+		request.Cursor, request.Limit = *page.Next, api.MaxLimit
 	}
+}
+
+func (m muter) onlyBearer(ctx context.Context, username string, list lister) (string, error) {
+	keys, partial, err := m.bearersOf(ctx, username, list != nil)
 	bearers := slices.Clone(keys)
 	if err == nil && list != nil {
 		var listed []string
@@ -85,12 +97,12 @@ func (m muter) onlyBearer(ctx context.Context, username string, list lister) (st
 	case len(keys) > 1:
 		return "", api.Errorf(api.ErrInvalid, "several people are called %s, so give a key, such as one of these:\n%s",
 			shown, strings.Join(keys, "\n"))
-	case answer.Partial:
+	case partial:
 		return "", api.Errorf(api.ErrUnavailable, "too few replicas answer to tell who is called %s; try again", shown)
 	case len(keys) == 0 && len(bearers) > 0:
 		return "", api.Errorf(api.ErrNotFound,
 			"nobody on your list is called %s now, so nothing has changed. Give a key. These have that name:\n%s",
-			shown, strings.Join(bearers, "\n"))
+			shown, strings.Join(bearers[:min(len(bearers), api.DefaultLimit)], "\n"))
 	case len(keys) == 0:
 		return "", api.Errorf(api.ErrNotFound, "nobody is called %s", shown)
 	}
