@@ -87,3 +87,27 @@ test("a withdrawal ends a change that is under way", async () => {
   posts.push({ labels: ["has:mutes", "has:epoch-1", "has:withdrawn"], payload: "" });
   assert.deepEqual([await change, drafts.length], [null, 1]);
 });
+
+test("a removal after a renewal deletes the entry that another device is making of the first pack", async () => {
+  const [posts, deleted, some] = [new Map(), new Set(), keys.slice(0, 16)];
+  let [made, wake] = [0, () => {}];
+  const woken = new Promise((resolve) => (wake = resolve));
+  const device = (awake) => {
+    const post = async ({ labels, payload, time }) => {
+      await awake;
+      const id = time ? labels.join() : String(++made);
+      posts.set(id, { id, labels, payload, time: new Date(made).toISOString(), signed: btoa(id) });
+      return id;
+    };
+    const find = async () => [...posts.values()].filter(({ id }) => !deleted.has(id));
+    return new KeySet({ find, post, delete: async (id) => deleted.add(id) }, "has:mutes");
+  };
+  const laptop = device();
+  await laptop.update(some, []);
+  const asleep = device(woken).update([], [some[0]]);
+  await laptop.update(some, []);
+  await laptop.update([], [some[15]]);
+  wake();
+  await asleep;
+  assert.deepEqual((await laptop.keys()).filter((key) => key !== some[0]), some.slice(1, 15));
+});

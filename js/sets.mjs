@@ -41,15 +41,11 @@ function current(posts) {
   return posts.filter((post) => epochOf(post) >= epoch);
 }
 
-/** @type {(some: string[], keys: Set<string>) => boolean} */
-const isWithin = (some, keys) => some.every((key) => keys.has(key));
-
 /**
- * Divides keys among records. None goes in a second pack that stays, so renewals leave each in at most two records.
- * @type {(keys: Set<string>, records: string[][]) => string[][]}
+ * Divides keys among records. None goes in a second pack, so renewals leave each in at most two records.
+ * @type {(keys: Set<string>, packed: Set<string>) => string[][]}
  */
-function grouped(keys, records) {
-  const packed = new Set(records.filter((listed) => !isWithin(listed, keys)).flat());
+function grouped(keys, packed) {
   const loose = [...keys].filter((key) => !packed.has(key));
   const groups = [];
   while (loose.length >= packSize) groups.push(loose.splice(0, packSize));
@@ -86,28 +82,26 @@ export class KeySet {
     const members = new Set(live.flatMap(keysOf));
     const isWithdrawn = async () => currentEpoch(await this.#read(withdrawalLabel)) > epoch;
     const unwanted = live.filter((post) => keysOf(post).some((key) => remove.includes(key)));
-    /** @type {Map<string, string[]>} the keys of the records that renewals may replace, by id */
-    const old = new Map(live.filter((post) => !unwanted.includes(post) && post.payload).map((post) => [post.id, keysOf(post)]));
+    const kept = live.filter((post) => !unwanted.includes(post));
+    // A renewal replaces no pack. Another device may be unpacking it, and a later removal needs it to name those entries.
+    const packed = new Set(kept.map(keysOf).filter((keys) => keys.length > 1).flat());
+    /** @type {Map<string, string>} the keys of the entries that renewals may replace, by id */
+    const old = new Map(kept.filter((post) => keysOf(post).length === 1).map((post) => [post.id, keysOf(post)[0]]));
     const entries = new Set(unwanted.filter((post) => keysOf(post).length === 1).map(({ id }) => id));
     for (const pack of unwanted.filter((post) => keysOf(post).length > 1)) {
       for (const key of keysOf(pack)) {
         const id = await this.#unpack(pack, key, live);
         if (remove.includes(key)) entries.add(id);
-        else old.set(id, [key]);
+        else old.set(id, key);
         if (await isWithdrawn()) return this.#deleteVoid().then(() => null);
       }
       await this.#store.delete(pack.id);
     }
     for (const id of entries) await this.#store.delete(id);
-    const renewed = new Set();
-    for (const keys of grouped(new Set(add), [...old.values()])) {
+    for (const keys of grouped(new Set(add), packed)) {
       await this.#store.post(this.#draft(epoch, keys));
       if (await isWithdrawn()) return this.#deleteVoid().then(() => null);
-      for (const key of keys) renewed.add(key);
-      for (const [id] of [...old].filter(([, listed]) => isWithin(listed, renewed))) {
-        await this.#store.delete(id);
-        old.delete(id);
-      }
+      for (const [id, key] of old) if (keys.includes(key)) await this.#store.delete(id);
     }
     if (live.length < posts.length) await this.#deleteVoid();
     return [...new Set([...members, ...add])].filter((key) => !remove.includes(key)).length;

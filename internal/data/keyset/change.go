@@ -18,8 +18,8 @@ type Change struct {
 	// which could undo another device's removal.
 	add           []posting.Key
 	remove, renew map[posting.Key]bool
-	// replaced are the IDs of the records in its first read whose keys it all renews, and the tags of that read's packs'
-	// entries. It replaces none that it finds later, or two devices could each delete the other's. posted are its own.
+	// replaced are the IDs of its first read's entries whose keys it renews, and the tags of that read's packs' entries.
+	// It replaces none that it finds later, or two devices could each delete the other's. posted are its own.
 	replaced, posted map[string]bool
 	// unpacked are the tags of the entries that it has posted. One that met its tombstone never shows in the set.
 	unpacked map[string]bool
@@ -53,9 +53,9 @@ func asSet(keys []posting.Key) map[posting.Key]bool {
 	return set
 }
 
-// isWithin reports whether a record has keys, and only some of these.
-func (r Record) isWithin(keys map[posting.Key]bool) bool {
-	return len(r.Keys()) > 0 && !slices.ContainsFunc(r.Keys(), func(key posting.Key) bool { return !keys[key] })
+// isEntryOf reports whether a record has just one key, which is among these.
+func (r Record) isEntryOf(keys map[posting.Key]bool) bool {
+	return len(r.Keys()) == 1 && keys[r.Keys()[0]]
 }
 
 // Withdraw returns a change that empties the set with this label, and voids what other devices have yet to send.
@@ -192,8 +192,8 @@ func (c *Change) unpack(pack Record, isPending map[string]bool, step *Step) (don
 	return done
 }
 
-// addTo packs only what fills a pack, since a key in an entry is the cheaper to remove. It puts no key in a second pack
-// that stays, so renewals leave each in at most two records.
+// addTo packs only what fills a pack, since a key in an entry is the cheaper to remove. It puts no key in a second pack,
+// so renewals leave each in at most two records.
 func (c *Change) addTo(s Set, step *Step) {
 	members, unsent, packed := s.Keys(), map[posting.Key]bool{}, map[posting.Key]bool{}
 	for _, r := range s {
@@ -202,7 +202,7 @@ func (c *Change) addTo(s Set, step *Step) {
 		}
 		for _, key := range r.Keys() {
 			unsent[key] = unsent[key] || r.Pending && !r.IsUnpacked() // any device can name an entry of a pack
-			packed[key] = packed[key] || len(r.Keys()) > 1 && !c.replaced[r.ID]
+			packed[key] = packed[key] || len(r.Keys()) > 1
 		}
 	}
 	c.add = slices.DeleteFunc(c.add, func(key posting.Key) bool { return members[key] && !c.renew[key] || unsent[key] })
@@ -222,10 +222,11 @@ func (c *Change) addTo(s Set, step *Step) {
 	}
 }
 
+// findReplaced takes no pack. Another device may be unpacking it, and a later removal needs it to name those entries.
 func (c *Change) findReplaced(s Set) {
 	for _, r := range s {
 		if r.Epoch() >= c.epoch {
-			c.replaced[r.ID] = r.isWithin(c.renew)
+			c.replaced[r.ID] = r.isEntryOf(c.renew)
 			for _, entry := range r.unpack(c.label) {
 				c.replaced[entry.tag()] = true
 			}
@@ -233,7 +234,7 @@ func (c *Change) findReplaced(s Set) {
 	}
 }
 
-// dropReplaced deletes a record only once its keys are in saved ones of this change, since a pending one can be
+// dropReplaced deletes an entry only once its key is in a saved record of this change, since a pending one can be
 // cancelled. It does not wait for that.
 func (c *Change) dropReplaced(s Set, step *Step) {
 	var saved []posting.Key
@@ -244,7 +245,8 @@ func (c *Change) dropReplaced(s Set, step *Step) {
 	}
 	renewed := asSet(saved)
 	for _, r := range s {
-		if (c.replaced[r.ID] || c.replaced[r.tag()]) && !r.Pending && !r.Deleting && r.isWithin(renewed) {
+		isOld := c.replaced[r.ID] || c.replaced[r.tag()]
+		if isOld && !r.Pending && !r.Deleting && r.isEntryOf(renewed) {
 			step.Deletes = append(step.Deletes, r.ID)
 		}
 	}

@@ -163,8 +163,8 @@ func TestAChangeAddsNoKeyTwice(t *testing.T) {
 	}
 }
 
-// crossing has devices change one set, in steps of one read, one write or one arrival. Each key is added only at the
-// start or by one change, so its fate is known.
+// crossing has devices change one set, in steps of one read, one write or one arrival. Each key is first added at the
+// start or by one change. Its fate is known unless a renewal crosses its removal.
 type crossing struct {
 	*testing.T
 	*network
@@ -179,6 +179,47 @@ type crossing struct {
 	void int
 	// withdrawals counts those that have begun.
 	withdrawals int
+	// renewals counts those of each key that have begun. If it is nil, none does.
+	renewals map[posting.Key]int
+	// asleep is how many of the last devices take no step.
+	asleep int
+}
+
+func newCrossing(t *testing.T, seed uint64) *crossing {
+	t.Helper()
+	c := &crossing{
+		T: t, network: newNetwork(), rand: rand.New(rand.NewPCG(seed, 0)), keys: 2 * PackSize,
+		wanted: map[posting.Key]bool{}, unwanted: map[posting.Key]bool{}, contested: map[posting.Key]bool{},
+		onEnd: map[*device]func(){},
+	}
+	c.devices = []*device{{network: c.network}, {network: c.network}, {network: c.network}}
+	(&device{network: c.network}).finish(t, Update(label, keysFrom(0, c.keys), nil))
+	maps.Copy(c.wanted, sorted(c.posts).Keys())
+	return c
+}
+
+// beginRenewal takes the keys of one record, and some others.
+func (c *crossing) beginRenewal(d *device) {
+	set := sorted(c.posts)
+	keys := asSet(set[c.rand.IntN(len(set))].Keys())
+	for range c.rand.IntN(2) * c.rand.IntN(2*PackSize) {
+		keys[keysFrom(0, c.keys)[c.rand.IntN(c.keys)]] = true
+	}
+	for key := range keys {
+		c.renewals[key]++
+		delete(c.unwanted, key)
+	}
+	renewed := slices.DeleteFunc(keysFrom(0, c.keys), func(key posting.Key) bool { return !keys[key] })
+	d.change, c.onEnd[d] = renewal(renewed), func() {}
+}
+
+// isBeingAdded reports whether some device has yet to send a new record of a key.
+func (c *crossing) isBeingAdded(key posting.Key) bool {
+	return c.renewals != nil && slices.ContainsFunc(c.devices, func(d *device) bool {
+		return d.change != nil && slices.Contains(d.change.add, key) || slices.ContainsFunc(d.outbox, func(w write) bool {
+			return w.post != nil && !w.post.IsUnpacked() && slices.Contains(w.post.Keys(), key)
+		})
+	})
 }
 
 func (c *crossing) begin(d *device, mayWithdraw bool) {
@@ -195,18 +236,25 @@ func (c *crossing) begin(d *device, mayWithdraw bool) {
 		}
 		return
 	}
+	if c.renewals != nil && c.rand.IntN(2) == 0 {
+		c.beginRenewal(d)
+		return
+	}
 	c.keys += []int{0, 1, 3, PackSize + 1}[c.rand.IntN(4)]
 	add, members := keysFrom(asked, c.keys), sorted(c.posts).Keys()
 	remove := slices.DeleteFunc(keysFrom(0, asked), func(key posting.Key) bool {
-		return !members[key] || c.rand.IntN(12) > 0
+		return !members[key] || c.rand.IntN(12) > 0 || c.isBeingAdded(key)
 	})
 	for _, key := range remove {
 		delete(c.wanted, key)
 		c.contested[key] = true
 	}
+	renewals := maps.Clone(c.renewals)
 	d.change, c.onEnd[d] = Update(label, add, remove), func() {
 		for _, key := range remove {
-			c.unwanted[key] = true
+			if c.renewals[key] == renewals[key] {
+				c.unwanted[key] = true
+			}
 		}
 		for _, key := range add {
 			if !c.contested[key] && c.withdrawals == 0 {
@@ -217,7 +265,7 @@ func (c *crossing) begin(d *device, mayWithdraw bool) {
 }
 
 func (c *crossing) step(mayWithdraw bool) {
-	d := c.devices[c.rand.IntN(1+c.rand.IntN(len(c.devices)))] // the last is the slowest
+	d := c.devices[c.rand.IntN(1+c.rand.IntN(len(c.devices)-c.asleep))] // the last is the slowest
 	switch roll := c.rand.IntN(200); {
 	case roll == 0 || d.change == nil && c.onEnd[d] == nil: // it may be left halfway
 		c.begin(d, mayWithdraw)
@@ -264,14 +312,7 @@ func TestCrossingChangesLoseNoKeyAndBringNoneBack(t *testing.T) {
 	var wanted, unwanted, void int
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			c := &crossing{
-				T: t, network: newNetwork(), rand: rand.New(rand.NewPCG(seed, 0)), keys: 2 * PackSize,
-				wanted: map[posting.Key]bool{}, unwanted: map[posting.Key]bool{}, contested: map[posting.Key]bool{},
-				onEnd: map[*device]func(){},
-			}
-			c.devices = []*device{{network: c.network}, {network: c.network}, {network: c.network}}
-			(&device{network: c.network}).finish(t, Update(label, keysFrom(0, c.keys), nil))
-			maps.Copy(c.wanted, sorted(c.posts).Keys())
+			c := newCrossing(t, seed)
 			for range 1000 {
 				c.step(seed%2 == 0)
 				c.check()
@@ -281,5 +322,28 @@ func TestCrossingChangesLoseNoKeyAndBringNoneBack(t *testing.T) {
 	}
 	if wanted == 0 || unwanted == 0 || void == 0 {
 		t.Errorf("the runs have judged %d wanted, %d removed and %d withdrawn keys", wanted, unwanted, void)
+	}
+}
+
+func TestCrossingRenewalsLoseNoKeyAndBringNoneBack(t *testing.T) {
+	long.Test(t)
+	var wanted, unwanted int
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c := newCrossing(t, seed)
+			c.renewals = map[posting.Key]int{}
+			for range 3 { // a device may sleep through several changes of the others
+				c.rand.Shuffle(len(c.devices), func(i, j int) { c.devices[i], c.devices[j] = c.devices[j], c.devices[i] })
+				for i := range 400 {
+					c.asleep = min(i/30, 2)
+					c.step(false)
+					c.check()
+				}
+			}
+			wanted, unwanted = wanted+len(c.wanted), unwanted+len(c.unwanted)
+		})
+	}
+	if wanted == 0 || unwanted == 0 {
+		t.Errorf("the runs have judged %d wanted and %d removed keys", wanted, unwanted)
 	}
 }

@@ -67,3 +67,18 @@ func TestAPendingRenewalDeletesNothingAndIsNotRepeated(t *testing.T) {
 		t.Errorf("the outbox has %v", d.outbox)
 	}
 }
+
+func TestARemovalAfterARenewalBeatsASleepersUnpacking(t *testing.T) {
+	n, keys := newNetwork(), keysFrom(0, PackSize)
+	phone, laptop := &device{network: n, change: Update(label, nil, keys[:1])}, &device{network: n}
+	laptop.finish(t, Update(label, keys, nil))
+	_, _ = phone.advance() // it reads the pack, and sleeps
+	laptop.finish(t, renewal(keys))
+	laptop.finish(t, Update(label, nil, keys[1:2]))
+	for len(phone.planned.Posts) > 0 {
+		_, _ = phone.advance()
+	}
+	if phone.finish(t, phone.change); phone.view().Keys()[keys[1]] {
+		t.Error("the key is back")
+	}
+}

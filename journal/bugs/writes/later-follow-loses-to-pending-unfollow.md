@@ -6,7 +6,7 @@
 
 **Cause.** A change dropped the keys that the set already had. So the only record was the one that the phone's tombstone named. In an observed-remove set an addition wins only because it is a record that the remover has not seen.
 
-**Fix.** A change can *renew* keys: it posts them anyway, and once those posts are saved it deletes the records that they replace. It replaces only records of its first read, so two devices never delete each other's. A follow renews its key, and the JavaScript module all that it is given. A publishing renews the keys that have been muted since the peer last posted them, which the book of mutes now keeps.
+**Fix.** A change can *renew* keys: it posts them anyway, and once those posts are saved it deletes the records that they replace, [though no longer packs](renewed-pack-lets-unmuted-key-return.md). It replaces only records of its first read, so two devices never delete each other's. A follow renews its key, and the JavaScript module all that it is given. A publishing renews the keys that have been muted since the peer last posted them, which the book of mutes now keeps.
 
 | Not chosen | Why |
 |---|---|
