@@ -1,7 +1,6 @@
 package account
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -29,6 +28,8 @@ var (
 	errJustPurged    = api.Errorf(api.ErrUnavailable, "the identity's posts have only just been purged; try again")
 	errListWaits     = api.Errorf(api.ErrUnavailable,
 		"this change must wait for the list's pending writes; repeat it once they are saved, and confirm any that is held")
+	errMayReturn = api.Errorf(api.ErrUnavailable, "the network has lost records of the list, and a key that is taken "+
+		"off could return with them; repeat this once they are back, or the loss is accepted")
 	errEntryNeeded = api.Errorf(api.ErrConflict,
 		"this write keeps a key on a list while another is taken off, and makes nothing public that was not")
 )
@@ -110,7 +111,7 @@ func (a *Account) beginListChange(ctx context.Context, as string, public bool) (
 	c := &listChange{Change: keyset.Withdraw(api.MuteListLabel)}
 	if own := a.muteBook().ByOwner[owner]; public {
 		c.unmuted = own.Spared.without(own.Delisted)
-		c.Change = keyset.Update(api.MuteListLabel, own.Muted, c.unmuted).Renewing(own.Fresh)
+		c.Change = keyset.Update(api.MuteListLabel, own.Muted, c.unmuted)
 		c.Muted, c.Unmuted = own.Muted.inHex(), c.unmuted.inHex()
 	}
 	if owner == (posting.Key{}) && len(c.Muted) > 0 {
@@ -140,6 +141,9 @@ func (a *Account) begin(ctx context.Context, c *listChange, name setName) (*api.
 		return nil, err
 	}
 	defer done()
+	if name.label == api.MuteListLabel { // only now has the earlier change noted its last post
+		c.Renewing(a.muteBook().ByOwner[name.owner].Fresh)
+	}
 	a.listChanges.replace(c)
 	return new(c.MuteListChange), nil
 }
@@ -229,7 +233,7 @@ func (a *Account) plan(ctx context.Context, c *listChange) (api.MuteListReceipt,
 	}
 	set, pending, err := a.view(ctx, &c.ownSet)
 	if err == nil {
-		err = cmp.Or(c.checkLoss(set), c.checkSize(set))
+		err = c.checkSize(set)
 	}
 	if err != nil {
 		return api.MuteListReceipt{}, err
@@ -244,6 +248,8 @@ func (a *Account) plan(ctx context.Context, c *listChange) (api.MuteListReceipt,
 		return api.MuteListReceipt{}, errListWithdrawn
 	case len(receipt.Writes) == 0 && step.Waits:
 		return api.MuteListReceipt{}, errListWaits
+	case len(receipt.Writes) == 0 && c.mayBeUndone():
+		return api.MuteListReceipt{}, errMayReturn
 	case len(receipt.Writes) == 0 && len(c.unmuted) > 0:
 		a.noteDelisted(c)
 	}
@@ -253,11 +259,16 @@ func (a *Account) plan(ctx context.Context, c *listChange) (api.MuteListReceipt,
 	return receipt, nil
 }
 
+// mayBeUndone reports whether a lost record may have a key that it removes. That holds even for a key which it finds.
+func (c *listChange) mayBeUndone() bool {
+	return c.copied.IsLost() && len(c.unmuted)+len(c.unfollowed) > 0
+}
+
 // checkSize judges only the first read, so that other devices' changes stop none halfway.
 func (c *listChange) checkSize(set keyset.Set) error {
 	switch size, had := c.Size(set), len(set.Keys()); {
 	case c.checked || !c.Public:
-	case size+had == 0 && c.label == api.MuteListLabel:
+	case size+had == 0 && c.label == api.MuteListLabel && !c.mayBeUndone():
 		return api.Errorf(api.ErrInvalid, "the identity has muted nobody on this peer, and has no list")
 	case size > max(c.maxKeys(), had):
 		return api.Errorf(api.ErrInvalid, "a list holds at most %d keys, and this one would have %d", c.maxKeys(), size)

@@ -72,17 +72,6 @@ func (a *Account) Follows(ctx context.Context, as string) (api.Follows, error) {
 	return api.Follows{Keys: keySet(list.Keys).inHex(), GapUntil: until, Gap: gap}, nil
 }
 
-var errFollowLost = api.Errorf(api.ErrUnavailable,
-	"that key is not followed now, but the network has lost records of the list, and a follow would return with them")
-
-// checkLoss refuses an unfollow that has no record to delete, while a lost one may come back.
-func (c *listChange) checkLoss(set keyset.Set) error {
-	if !c.checked && c.copied.IsLost() && len(c.unfollowed.without(keysIn(set))) > 0 {
-		return errFollowLost
-	}
-	return nil
-}
-
 func (a *Account) uploadBacklog() time.Duration {
 	backlog, _ := a.reader.Endpoint.SearchQueues()
 	return backlog

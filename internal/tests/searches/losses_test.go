@@ -67,6 +67,31 @@ func TestWhatRestsOnAListOfFollowsNamesItsLoss(t *testing.T) {
 	})
 }
 
+// A record that the list shows need not be the key's only one.
+func TestNoRemovalIsCalledSavedUnderALoss(t *testing.T) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+		lose, phone := losing(w), w.Phone()
+		me, ana := speak(w, phone), speak(w, w.Peers[0])
+		lose(shardOf(me))
+		Must(phone.SetFollowed(w.Ctx, "", ana, true))
+		if got, err := phone.SetFollowed(w.Ctx, "", ana, false); !errors.Is(err, api.ErrUnavailable) {
+			t.Errorf("the unfollow is %q: %v", got.State, err)
+		}
+		Must(0, phone.SetMuted(w.Ctx, ana, true))
+		Must(phone.PublishMutes(w.Ctx, "", true))
+		Must(0, phone.SetMuted(w.Ctx, ana, false))
+		for range 2 { // the repeat still has the key to take off
+			if got, err := phone.PublishMutes(w.Ctx, "", true); !errors.Is(err, api.ErrUnavailable) {
+				t.Errorf("the publishing of the unmute is %q: %v", got.State, err)
+			}
+		}
+		time.Sleep(Due)
+		for _, label := range []string{api.FollowsLabel, api.MuteListLabel} {
+			expectLost(t, label, Must(phone.Search(w.Ctx, api.Request{Query: label + " from:me"})), 0)
+		}
+	})
+}
+
 func TestAFollowedListOfMutesStaysAsItWasUnderALoss(t *testing.T) {
 	InWorld(t, 6, 10000, func(_ *testing.T, w *World) {
 		lose, phone := losing(w), w.Phone()

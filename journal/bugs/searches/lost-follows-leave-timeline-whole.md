@@ -12,7 +12,7 @@
 |---|---|
 | A copy of a list | keeps the account. Timelines, searches for people and their `followed_by`, and `GET /v1/follows` name the gap. |
 | A followed list of mutes | stays as it was until the loss is accepted. |
-| An unfollow of a key that the list lacks | is refused until then. There is no record to delete, and the follow would come back with its holder. |
+| An unfollow of a key that the list lacks | is refused until then. There is no record to delete, and the follow would come back with its holder. [That proved too narrow](../writes/removal-under-a-loss-is-called-saved.md). |
 | A name with no bearer | is nobody's only if its shard has no gap. |
 | A live search | says `skipped` up to the gap's date, and is `current` from there. |
 
