@@ -192,8 +192,8 @@ func (c *Change) unpack(pack Record, isPending map[string]bool, step *Step) (don
 	return done
 }
 
-// addTo packs only what fills a pack, since a key in an entry is the cheaper to remove. It puts no key in a second pack,
-// so renewals leave each in at most two records.
+// addTo packs only what fills a pack, since a key in an entry is the cheaper to remove. It puts no key in a second
+// pack, so renewals leave each in at most two records.
 func (c *Change) addTo(s Set, step *Step) {
 	members, unsent, packed := s.Keys(), map[posting.Key]bool{}, map[posting.Key]bool{}
 	for _, r := range s {
