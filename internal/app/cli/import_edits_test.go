@@ -427,8 +427,9 @@ func TestExportsFromAroundAnArchivesEditMakeOnePost(t *testing.T) {
 
 func TestAnExportKeepsApartThePostsOfOneServiceAndSecond(t *testing.T) {
 	asMover(t, func(m mover) {
+		mark := source.MarkOf("threads", time.Time{}).Payload()
 		for _, text := range []string{"canoe", "oars"} {
-			m.w.Save(m.peer, api.Draft{Text: text, Time: someDay, As: m.key, Payload: source.MarkOf("threads", time.Time{}).Payload()})
+			m.w.Save(m.peer, api.Draft{Text: text, Time: someDay, As: m.key, Payload: mark})
 		}
 		file := m.export()
 		for i := range 2 {

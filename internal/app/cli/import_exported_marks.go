@@ -49,5 +49,6 @@ func mayShareASource(a, b api.Post) bool {
 		return ofA.ID == ofB.ID && (isOneSecond || ofA.Edited != ofB.Edited && mayShareASecond(a.Time, b.Time))
 	}
 	// With --newest, an edit replaces a post that has no mark.
-	return isOneSecond && (aIsMarked && ofA.Edited > 0 && len(b.Payload) == 0 || bIsMarked && ofB.Edited > 0 && len(a.Payload) == 0)
+	return isOneSecond &&
+		(aIsMarked && ofA.Edited > 0 && len(b.Payload) == 0 || bIsMarked && ofB.Edited > 0 && len(a.Payload) == 0)
 }
