@@ -184,7 +184,10 @@ func (j *job) holdIfContested(r report) report {
 		if !told {
 			return report{err: errAgain}
 		}
-		versions = []*posting.Record{found}
+		if found != nil && found.Supersedes(j.record) { // an admission misses what the author's shard has lost
+			r = j.yieldToTrace(r, found)
+		}
+		versions = append([]*posting.Record{found}, r.met...)
 	}
 	i := slices.IndexFunc(versions, j.isContestedBy)
 	if i < 0 {

@@ -63,8 +63,9 @@ type job struct {
 	anchored bool
 	// heardOfLoss says that one of the author's replicas has named a loss, and sought that the job has looked into it.
 	heardOfLoss, sought bool
-	// traced says that a post's terms have shown no later version of it.
-	traced bool
+	// traced says that a post's terms have shown no later version of it, and soughtEdit that the ring has been asked for
+	// one of which they show only the retraction.
+	traced, soughtEdit bool
 	// planned is an edit's, until the peer stops.
 	planned planned
 	// interrupted says that the job was stopped for a delete, which must find its task.

@@ -54,16 +54,23 @@ func (j *job) withTrace(r report) report {
 	switch {
 	case err != nil:
 		return report{err: errAgain}
-	case trace != nil && trace.IsDelete():
-		j.sought = true // whoever made that delete has seen to the other versions
-		return report{err: errAgain, met: []*posting.Record{trace}}
-	case trace == nil || !trace.Supersedes(post) || post.IsEdit(): // holdIfContested decides among edits
+	case trace == nil || !trace.Supersedes(post) || post.IsEdit() && !trace.IsDelete(): // holdIfContested has those
 		j.traced = true
 		return r
-	case !trace.IsRetraction():
+	}
+	return j.yieldToTrace(r, trace)
+}
+
+// yieldToTrace has the job meet a later version that its terms show. A retraction only says that one lies somewhere.
+func (j *job) yieldToTrace(r report, trace *posting.Record) report {
+	if !trace.IsRetraction() {
+		j.sought = j.sought || trace.IsDelete() // whoever made that delete has seen to the other versions
 		return report{err: errAgain, met: []*posting.Record{trace}}
 	}
-	strays, err := j.seek(j.ctx, wire.Seek{Author: post.Author, Low: post.ID, High: post.ID})
-	j.traced = err == nil
+	if j.soughtEdit {
+		return r
+	}
+	strays, err := j.seek(j.ctx, wire.Seek{Author: trace.Author, Low: trace.ID, High: trace.ID})
+	j.soughtEdit = err == nil
 	return report{err: errAgain, met: strays}
 }
