@@ -1,0 +1,86 @@
+package hostile
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/plan"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
+)
+
+// firstReaders is about how many search for the commonest word as a large run's audit begins.
+const firstReaders = 15
+
+// startSilentWord starts a network with the storm's links, in which the word's 64 lanes take no more posts.
+func (w *world) startSilentWord() (saved []string) {
+	w.rules.SmallShards, w.rules.Wide = false, true
+	for _, d := range w.all {
+		d.host.SetLink(simnet.Link{Delay: d.Delay, Loss: 0.01, UpBitsPerSecond: plan.UpSpeed})
+	}
+	sleepInto(time.Minute)
+	saved = w.plantLanes(time.Now().Add(-due), []spell{{64, 600, 5 * time.Millisecond}})
+	w.start()
+	return saved
+}
+
+// lackOfFirstPages has each reader search once, and says how many answers lack a post. None may do so without a flag.
+func (w *world) lackOfFirstPages(readers []*device, saved []string) error {
+	var lacking atomic.Int64
+	paced(len(readers), 15*time.Millisecond, func(i int) {
+		if found, partial := w.pages(readers[i], word, 1); !slices.Equal(found, saved[:api.DefaultLimit]) {
+			if lacking.Add(1); !partial {
+				w.Errorf("an answer of %d posts is wrong, and not flagged", len(found))
+			}
+		}
+	})
+	if lacking.Load() == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d of %d answers lack a saved post", lacking.Load(), len(readers))
+}
+
+// Contacts believe in a crowd for longer the more of them there are, and it takes this many for that to outlast the
+// relays' pages. Far holders stand in for the first contacts that slow a vote in a large network.
+func TestKnownBugReadersGiveUpOnRelaysThatHaveGoneCold(t *testing.T) {
+	knownbug.InOneOf(t, 4, func(t *testing.T) (bug error) {
+		simulate(t, 7*relayNetwork, func(w *world) {
+			crowd, first := w.addCrowd(35), w.addCrowd(firstReaders)
+			for _, d := range w.holdersOf(wordShard()) {
+				d.Delay = 4 * honestDelay
+			}
+			saved := w.startSilentWord()
+			paced(len(crowd), 50*time.Millisecond, func(i int) { w.pages(crowd[i], word, 1) })
+			time.Sleep(31 * time.Second)
+			bug = w.lackOfFirstPages(first, saved)
+		})
+		return bug
+	})
+}
+
+// No relay serves a query that only one reader has, so each reads every lane.
+func TestKnownBugDifferentQueriesAtOnceSwampSilentLanes(t *testing.T) {
+	knownbug.InOneOf(t, 4, func(t *testing.T) (bug error) {
+		simulate(t, 4*relayNetwork, func(w *world) {
+			others, first := w.addCrowd(90), w.addCrowd(firstReaders)
+			saved := w.startSilentWord()
+			var searches sync.WaitGroup
+			defer searches.Wait()
+			searches.Go(func() {
+				paced(len(others), 2*time.Millisecond, func(i int) {
+					at := must(posting.ParseID(saved[i])).Time().UTC()
+					since, until := at.Format(time.RFC3339Nano), at.Add(time.Millisecond).Format(time.RFC3339Nano)
+					w.pages(others[i], word+" since:"+since+" until:"+until, 1)
+				})
+			})
+			bug = w.lackOfFirstPages(first, saved)
+		})
+		return bug
+	})
+}

@@ -1,0 +1,52 @@
+# The first searches for a word with silent lanes lack its posts
+
+**Open.** **Found by** the audit of a storm of 100,000 peers (seed 9611, at a61ae365).
+
+**How it shows.** 15 flagged answers lacked a saved post, 56 s after the traffic and with every fault healed. That breaks promise 1. None lacked one without a flag.
+The report explains five. Four are first pages of "the" or "a", from the audit's first 200 ms. The fifth asks for one millisecond of a word with 64 lanes.
+
+## Causes
+
+**1. Advice of a crowd outlasts its relays' pages.** The first readers were sent to relays at once, though nobody had searched for 56 s. One lookup at a contact stands for about 95 searches at that size, and relays are advised from 12 a second. By reading, either of two rules can do that, and the record does not say which did:
+
+- A contact takes a rate over its last 16 lookups, up to now. So it falls only as one over the silence: 15 × 95 / 56 s is 25 a second, less for the time that those lookups took.
+- A notice of the lowest level stands for 32 lookups at its rate, up to a minute.
+
+Both grow with the square root of the network's size, which is why small networks do not show it. A tree's pages last for 9.5 s after its roots have stopped. Its levels stop one after another: one of 160 members still polled 14 s after its last reader.
+
+**2. A cold tree can need longer than a reader waits.** Among 280 members, the holders began their votes 440 ms after the first search, and took 330 to 430 ms to read 64 lanes. Readers had the page after 780 to 980 ms.
+A reader with no sure page gives up at 1,250 ms. In the storm, relays that were first asked at 101.56 s had given no page by 102.93 s. The votes were not recorded, so it is inferred that they were the slow part.
+
+**3. The holders come last.** A reader asks them only when no relay is left to try, even if no contact has shielded them. It walked through 7 to 11 relays, and asked the holders at 1,140 and 1,240 ms, or never.
+
+**4. Reading 64 lanes oneself can take too long as well.** The fifth reader used no relay. It began 320 lookups at 131 ms, and their answers came until about 900 ms. It began 480 more meanwhile, of which none was answered; the record does not say how many left its queue.
+Its reads were then answered in order, one every 8 ms, and two thirds never were. That is the pace of 1 kB a request at 1 Mbit/s, so its own upload seems to be the limit. A holder's vote makes the same reads, which would explain cause 2.
+
+## Tests
+
+Both are expected failures in `internal/lab/hostile`, with 64 lanes and 15 readers.
+
+| Test | Lack a post, seeds 1 and 2 | What stands in for size |
+|---|--:|---|
+| `TestKnownBugReadersGiveUpOnRelaysThatHaveGoneCold`: 280 members, 35 searches, 31 s of silence | 15, 11 | The holders are far away. With usual links all 15 answers are whole. |
+| `TestKnownBugDifferentQueriesAtOnceSwampSilentLanes`: 160 members, 90 other queries at once | 13, 14 | Members hold about two lanes each, so they are busier than in the storm. |
+
+The second shows that reading the lanes is no safe way out. It has not been shown to fail for the fifth reader's reason, and 600 members with 48 lanes did not fail.
+
+## Attempts
+
+One run each. None is kept.
+
+| Attempt | Result | Why not |
+|---|---|---|
+| A contact forgets a query's lookups after a lull of over 9.5 s in which it expected eight | No gain was measured: the only runs had no cold tree. | It leaves the notices. And without any advice, beside 50 other queries among 280 members, 4 of 15 answers were flagged and 3 were empty. With old advice all 15 were whole, so the relays are the better way. |
+| Unshielded holders are asked once two relays are late | The first test: 8 lack a post, not 15. | With usual links readers were up to 250 ms slower and mostly sent twice the bytes. It also sends a new crowd to the holders. |
+| A reader gives up at 1,450 ms, or at 1,750 | The first test: none lacks a post. | The storm's tree had no page 1,450 ms after its first reader began, so the first would not have saved that reader. Both hold every stuck search for longer, and neither was tried under load. |
+
+**Wrong guess:** that a tree is cold after 10 s. Silences of 11 to 23 s, among 160 and 240 members, still got pages in about 200 ms.
+
+## What to try next
+
+1. Make a read of many lanes cheap, since readers and votes both need it. Count the bytes of one among 100,000 peers first. Look at the padding of requests whose pages will be nearly empty, and at lookups that ask more contacts while the first are still in the peer's own queue.
+2. Let a reader whose relays hold its requests wait until the search's deadline, and leave the other stuck searches as they are.
+3. Have a root that wakes with lanes and no page poll the holders while it samples the lanes, not afterwards. That is part of the 440 ms.
