@@ -35,13 +35,13 @@ The second shows that reading the lanes is no safe way out. It has not been show
 
 ## Attempts
 
-One run each. None is kept.
+One run each, unless it says otherwise. None is kept.
 
 | Attempt | Result | Why not |
 |---|---|---|
 | A contact forgets a query's lookups after a lull of over 9.5 s in which it expected eight | No gain was measured: the only runs had no cold tree. | It leaves the notices. And without any advice, beside 50 other queries among 280 members, 4 of 15 answers were flagged and 3 were empty. With old advice all 15 were whole, so the relays are the better way. |
 | Unshielded holders are asked once two relays are late | The first test: 8 lack a post, not 15. | With usual links readers were up to 250 ms slower and mostly sent twice the bytes. It also sends a new crowd to the holders. |
-| A reader gives up at 1,450 ms, or at 1,750 | The first test: none lacks a post. | The storm's tree had no page 1,450 ms after its first reader began, so the first would not have saved that reader. Both hold every stuck search for longer, and neither was tried under load. |
+| A reader gives up at 1,450 ms, or at 1,750 | In two runs of the first test, 0 and 12 lack a post at 1,450 ms, and none at 1,750. | The storm's tree had no page 1,450 ms after its first reader began, so the shorter wait is too short. Both hold every stuck search for longer, and neither was tried under load. |
 
 **Wrong guess:** that a tree is cold after 10 s. Silences of 11 to 23 s, among 160 and 240 members, still got pages in about 200 ms.
 
