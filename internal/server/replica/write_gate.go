@@ -23,10 +23,13 @@ type gate struct {
 	admitted    *lru.Cache[wire.Ref, admittedPost]
 	loans       *loans
 	cutoffPaces *lru.Cache[cutoffKind, *rate.Limiter]
+	strayPace   *rate.Limiter
 }
 
 func newGate(r *Replica) *gate {
-	return &gate{r: r, admitted: newAdmitted(), loans: newLoans(), cutoffPaces: newCutoffPaces()}
+	return &gate{
+		r: r, admitted: newAdmitted(), loans: newLoans(), cutoffPaces: newCutoffPaces(), strayPace: newStrayPace(),
+	}
 }
 
 func (g *gate) start() {

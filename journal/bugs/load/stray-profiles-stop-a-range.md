@@ -1,0 +1,58 @@
+# A flood of stray profiles kept a range from saving
+
+**Fixed** for profiles that do not name their shard, and [open](#what-is-left) for other records. **Found by** a storm on 100,000 peers (a61ae365, seed 9611). We have not run that storm again.
+
+**How it showed.** One range of 50,000 had no quorum for writes from 8 s to the end, 65 s after the traffic, and 44 writes stayed pending.
+Its five replicas were honest and awake, and named one set. They often had not heard each other's polls for 20 s, and had finished no copy of each other.
+That build had every fix of [the busy range](busy-range-loses-every-lease.md).
+
+## Cause
+
+The run's summary has the store of the range's first replica:
+
+| Time | −20 s | −10 s | 20 s | 50 s | 80 s | 110 s |
+|---|--:|--:|--:|--:|--:|--:|
+| Entries | 3,142 | 11,811 | 35,423 | 51,927 | 88,800 | 126,226 |
+
+The growth began 20 s before the traffic, and was 1,240 entries a second after the traffic's end at 45 s. They had 165 bytes each, where the earlier ones had 370.
+During the traffic the replica sent about 55 kB a second for membership, which includes polls, and 25 kB of copies. The new entries alone are 200 kB a second, and its budget is 100.
+
+The run kept no records, so it is an inference that these were the flooders' profiles. Nothing else in the lab writes such small records at that rate without traffic.
+A flooder makes a new identity every 120 ms, so the rate is that of 150 of the 834. Each picks a false home or a card's shard from what its coalition was lately asked for, and keeps to it for nine minutes.
+Early in a run there are few to pick from. So the flood on one range grows with the network.
+
+A profile fits any shard of people, since a rename is written under the old names. The rate binds each identity, and nothing bound what one replica took from all of them.
+It stores a record even without a lease or room for the answer. Receiving costs it no upload, but its fellows have no lease until they have read its log and copied everything.
+
+**What it was not.** The 180,000 log lines "a neighbour's reply gets no further" all name a flooder as the neighbour. They are its endless summaries, and none is from this range's replicas.
+
+## A small network that does the same
+
+Forty members in virtual time, of which eight write 320 new identities' profiles a second to a card's shard. Nobody naps or stalls. There is one run for each cell.
+
+| The holders' upload | Before | After |
+|---|---|---|
+| 200 kbit/s | Three to five replicas have leases, and a post is saved | Not run |
+| 140 kbit/s | None has a lease 16 s into the samples, and a post is not saved in 10 s | All five have one by then, and it is saved |
+| 100 kbit/s | None has one after 10 s, and a post is not saved | Three or more at 7 samples of 8, and it is saved |
+
+The first row is the storm's ratio of flood to upload. It only just holds, as replicas pass the entries down a chain. The storm's replicas also had readers and three stalls.
+
+## Fix
+
+A *stray* is a profile that neither names its shard nor replaces a version there. A replica takes five a second after a burst of 100, so that a range takes as many as a home takes posts. It refuses the rest as busy, before it looks up any signer.
+Only admitted ones are charged, and a summons is exempt. The pace is the peer's and not a shard's, since anybody can name any number of false homes in one range.
+
+**Test.** `TestAFloodOfStrayProfilesLeavesTheirRangeSaving` is the last row. Three replicas had leases for 10 s of 10 in three runs, and for 0, 0 and 1 s without the fix.
+
+**Cost.** A rename or removal is a stray at a replica that lacks the old version. A quorum holds any version that was saved, so that matters only after a loss, or if the old one was still pending.
+Such a write waits while that replica is flooded, or takes over 100 of them at once. We have not measured that. The flood's 25 profiles a second still fill disks.
+
+## What is left
+
+Flooders that write under a name that their profiles do have are not paced, and do the same: three replicas had leases for 0, 2 and 3 s of 10 (`TestKnownBugAFloodOfProfilesUnderOneNameStopsItsRange`).
+A post was still saved within 10 s in three of four such runs. Tombstones and posts that insist on a home probably do it too. The storm's flooders write none of these in bulk.
+
+A fixed pace would be wrong there, as honest crowds send the same. **The best fix to try** is back pressure. A replica sees in each poll how far a fellow's cursor is behind its log.
+While its fellows are over a lease's term behind, it would refuse new records for the shards that have the most entries in that part of the log.
+It must not refuse all: [a replica that stores nothing without a lease](busy-range-loses-every-lease.md#copies-that-were-logged-as-spans) made things far worse. And two hostile fellows must not be able to set it off by lagging.
