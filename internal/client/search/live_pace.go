@@ -50,6 +50,12 @@ func (p *streamPace) mostSubscriptions() float64 {
 	return float64(p.bytes.Limit()) / 2 / watchBytes * seatTurn.Seconds()
 }
 
+// timeToSend is how long the requests of some reads take to leave, beyond those that go at once.
+func (p *streamPace) timeToSend(reads int) time.Duration {
+	queued := max(reads*readBytes-p.bytes.Burst(), 0)
+	return time.Duration(float64(queued) / float64(p.bytes.Limit()) * float64(time.Second))
+}
+
 // pay waits until the share allows some reads, of which the first is for want results.
 func (p *streamPace) pay(ctx context.Context, reads, want int) {
 	p.payIn(ctx, &p.lines, reads, want, func(int) {})
@@ -122,11 +128,13 @@ func (r *Reader) inTurn(ctx context.Context, p plan, q quest, bill *readBill) fi
 		reading()
 		reads.Add(1)
 	}
-	within, cancel := r.patiently(ctx, *q.stride)
+	// A turn that runs out of time while its requests leave is wasted, and the next is a whole line away.
+	grace := r.LinkGrace() + bill.subscriptions.streamPace().timeToSend(bill.expected)
+	within, cancel := r.withGrace(ctx, grace+q.stride.grace())
 	defer cancel()
 	began := time.Now()
 	f := p.run(within, q)
-	*q.stride = q.stride.after(f, time.Since(began), r.LinkGrace())
+	*q.stride = q.stride.after(f, time.Since(began), grace)
 	made := max(int(reads.Load()), 1)
 	bill.expected, bill.owed = made, max(made-bill.expected, 0)
 	return f

@@ -48,7 +48,10 @@ type graceKey struct{}
 
 // patiently is inTime for such a read.
 func (r *Reader) patiently(ctx context.Context, s stride) (context.Context, context.CancelFunc) {
-	grace := r.LinkGrace() + s.grace()
+	return r.withGrace(ctx, r.LinkGrace()+s.grace())
+}
+
+func (r *Reader) withGrace(ctx context.Context, grace time.Duration) (context.Context, context.CancelFunc) {
 	return r.inTime(context.WithValue(ctx, graceKey{}, grace), Deadline+grace)
 }
 

@@ -39,3 +39,14 @@ Without the bound on renewals, 4 and 6 of 20 feeds lacked a post after four minu
 **Left.** Feeds for which holders or upload have no room are still late, as the table shows. A feed with no watches must read each shard, and the default upload allows 50 reads a second.
 
 **Test.** `TestQuietFeedsDoNotStarveEachOther`. `TestKnownBugFeedsThatFindNoWatchersAreLate` is expected to fail.
+
+## A turn that was wasted
+
+That test failed on one seed in eight or so, and other changes then made it the seed that CI runs. One of 14 feeds on a link of 200 kbit/s lacked a post after four minutes.
+
+**Cause,** from a trace of every turn. A feed waited about 90 s to pay for its 51 reads, and then had the time of one search to make them. Its requests take up to 4 s to leave such a link.
+So a turn often ran out of time, and the next was a whole line away. The feed that failed had lost two in a row.
+
+**Fix.** A turn also gets the time that its requests take to leave. Turns of over 40 reads that were not sure fell from 18% on two seeds to 8% on twelve, counting those that the test's end cut short. No feed was late on those twelve.
+
+**Cost.** A feed of 50 authors waits 0.75 s longer for a silent shard at the default upload, and asks other holders half of that later. One of 12 or fewer is unchanged there.
