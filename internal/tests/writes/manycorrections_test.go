@@ -30,9 +30,8 @@ func TestRandomEditsAndDeletesOfPostsEndAlikeUnderEveryWord(t *testing.T) {
 			ids = append(ids, w.Save(devices[i%3], api.Draft{Text: text}).ID)
 			want[ids[i]] = text
 		}
-		restarted := map[string]bool{}   // the texts that were pending at a restart of their device
-		editors := map[string][]*Peer{}  // by post
-		guessers := map[string][]*Peer{} // those of them whose edit was pending at a restart
+		restarted := map[string]bool{}  // the texts that were pending at a restart of their device
+		editors := map[string][]*Peer{} // by post
 		for step := range 70 {
 			device, id := devices[rng.IntN(3)], ids[rng.IntN(len(ids))]
 			switch act := rng.IntN(30); {
@@ -40,9 +39,7 @@ func TestRandomEditsAndDeletesOfPostsEndAlikeUnderEveryWord(t *testing.T) {
 				Offline(device, act < 3)
 			case act < 9:
 				for _, write := range Must(device.Pending(w.Ctx)) {
-					if restarted[write.Text] = true; write.Kind == api.EditWrite {
-						guessers[write.Post] = append(guessers[write.Post], device)
-					}
+					restarted[write.Text] = true
 				}
 				w.Restart(device)
 			case act == 9:
@@ -70,7 +67,7 @@ func TestRandomEditsAndDeletesOfPostsEndAlikeUnderEveryWord(t *testing.T) {
 			Offline(device, false)
 		}
 		for _, device := range devices {
-			mayBeHeld := undatable(device, restarted, editors, guessers)
+			mayBeHeld := undatable(device, restarted, editors)
 			w.Eventually("nothing is pending", func() bool { return answerHolds(w, device, mayBeHeld, want) == 0 })
 		}
 		time.Sleep(time.Minute)
@@ -81,15 +78,11 @@ func TestRandomEditsAndDeletesOfPostsEndAlikeUnderEveryWord(t *testing.T) {
 	})
 }
 
-// undatable tells a device's edits that have met another device's, where one of the two has met a restart.
-func undatable(
-	device *Peer, restarted map[string]bool, editors, guessers map[string][]*Peer,
-) func(api.PendingWrite) bool {
-	isOther := func(p *Peer) bool { return p != device }
+// undatable tells a device's edits that have met a restart, and another device's edit of their post.
+func undatable(device *Peer, restarted map[string]bool, editors map[string][]*Peer) func(api.PendingWrite) bool {
 	return func(write api.PendingWrite) bool {
-		isGuess := restarted[write.Text] && slices.ContainsFunc(editors[write.Post], isOther)
-		meetsGuess := slices.ContainsFunc(guessers[write.Post], isOther)
-		return write.Kind == api.EditWrite && write.Held == api.ByVersion && (isGuess || meetsGuess)
+		hasRival := slices.ContainsFunc(editors[write.Post], func(p *Peer) bool { return p != device })
+		return write.Kind == api.EditWrite && write.Held == api.ByVersion && restarted[write.Text] && hasRival
 	}
 }
 
