@@ -87,7 +87,9 @@ func afterALongPage(
 		others.Go(func() { throng(crowd, lasts, func(by *device) { w.pages(by, word, 1) }) })
 		time.Sleep(filling)
 		for tries := 0; tries < 3 && long.request.Load() == nil; tries++ { // now and then the holders answer first
+			wasPartial := answer.Partial
 			answer = must(w.reader.Search(w.ctx, api.Request{Query: word, Limit: api.MaxLimit}))
+			answer.Partial = answer.Partial || wasPartial
 		}
 		then(w, long)
 		others.Wait()
