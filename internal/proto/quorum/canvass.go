@@ -26,6 +26,9 @@ const (
 	downRetry = 1500 * time.Millisecond
 	// maxAsked bounds the peers that lying routes can make a round contact.
 	maxAsked = 32
+	// Beyond exactAlarms, alarms are a millisecond apart. Times that follow a draining queue differ at every step,
+	// so each alarm would set several more.
+	exactAlarms = 8 * maxAsked
 )
 
 // Event is a route, the end of the lookup, the result of a call, or else only the passing of time.
@@ -140,8 +143,13 @@ func (c *Canvass[T]) Actions() Actions {
 
 // WakeAt asks for an event at t.
 func (c *Canvass[T]) WakeAt(t time.Time) {
-	if !slices.ContainsFunc(c.alarms, t.Equal) {
-		c.alarms = append(c.alarms, t)
+	var slack time.Duration
+	if len(c.alarms) >= exactAlarms {
+		slack = time.Millisecond
+	}
+	willDo := func(alarm time.Time) bool { return !alarm.Before(t) && alarm.Sub(t) <= 2*slack }
+	if !slices.ContainsFunc(c.alarms, willDo) {
+		c.alarms = append(c.alarms, t.Add(slack))
 	}
 }
 

@@ -13,3 +13,5 @@
 **Cost.** A pass of the ring where the later edit has dropped the old word.
 
 **Test.** `TestAnOfflineEditLosesToLaterWritesThatItsShardHasLost`.
+
+**Left.** Another tester brought a deleted post back all the same. One device reworded it, the offline one edited it later, and a third deleted it. The old word then probably has only the earlier retraction, which does not supersede the edit. No test shows that.
