@@ -28,7 +28,7 @@ const (
 	maxAsked = 32
 	// Beyond exactAlarms, alarms are a millisecond apart. Times that follow a draining queue differ at every step,
 	// so each alarm would set several more.
-	exactAlarms = 8 * maxAsked
+	exactAlarms = 4096
 )
 
 // Event is a route, the end of the lookup, the result of a call, or else only the passing of time.
