@@ -11,5 +11,5 @@ In virtual time that goes on at every nanosecond. On a real clock it would take 
 
 **Tests.** That one, and `TestAlarmsThatDriftStayFewAndNoneIsEarly`.
 
-**The bound was chosen by a test.** With 256 and with 1,024, `TestANetworkKeepsItsPaceAtThreeTimesItsPostsAndRecovers` failed on CI's seed: short of processor time, the network saved 5.1 posts a second, where 5.6 are demanded.
-It passes with 4,096, as it did with no bound. We have not traced why, so that pace may fall short on other schedules.
+**A wrong guess.** With bounds of 256 and 1,024, `TestANetworkKeepsItsPaceAtThreeTimesItsPostsAndRecovers` failed on CI's seed: short of processor time, the network saved 5.1 posts a second, where 5.6 are demanded.
+It passed once with 4,096, so we took that. It then failed with 4,096 too, with the same figure. So the bound is probably not the cause, and one seed does not replay that test alike. It had passed three times before this fix. That is not traced.
