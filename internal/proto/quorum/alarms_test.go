@@ -5,17 +5,29 @@ import (
 	"time"
 )
 
-func TestAlarmsThatDriftStayFewAndNoneIsEarly(t *testing.T) {
+func TestATimeThatDriftsCostsOneEvent(t *testing.T) {
 	var c Canvass[int]
-	c.Now = time.Unix(0, 0)
-	for i := range 20_000 {
-		c.WakeAt(c.Now.Add(time.Second - time.Duration(i)*time.Microsecond))
+	start, due := time.Unix(0, 0), time.Time{}
+	for i := range time.Duration(20_000) {
+		c.Step(Event[int]{At: start.Add(i)})
+		due = start.Add(time.Second - i*time.Microsecond)
+		c.Due(due)
 	}
-	if len(c.alarms) > exactAlarms+21 {
-		t.Errorf("there are %d alarms", len(c.alarms))
+	if wake := c.Actions().Wake; !wake.Equal(due) {
+		t.Fatalf("the next event is %v late", wake.Sub(due))
 	}
-	first := c.Now.Add(time.Second - 19_999*time.Microsecond)
-	if late := c.Actions().Wake.Sub(first); late < 0 || late > 2*time.Millisecond {
-		t.Errorf("the first is %v late", late)
+	c.Step(Event[int]{At: due})
+	if wake := c.Actions().Wake; !wake.IsZero() {
+		t.Errorf("another follows after %v", wake.Sub(due))
+	}
+}
+
+func TestAnAlarmOutlastsEarlierEvents(t *testing.T) {
+	var c Canvass[int]
+	at := time.Unix(1, 0)
+	c.WakeAt(at)
+	c.Step(Event[int]{At: at.Add(-time.Millisecond)})
+	if wake := c.Actions().Wake; !wake.Equal(at) {
+		t.Errorf("the next event is at %v, not at %v", wake, at)
 	}
 }

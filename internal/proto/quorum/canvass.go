@@ -26,9 +26,6 @@ const (
 	downRetry = 1500 * time.Millisecond
 	// maxAsked bounds the peers that lying routes can make a round contact.
 	maxAsked = 32
-	// Beyond exactAlarms, alarms are a millisecond apart. Times that follow a draining queue differ at every step,
-	// so each alarm would set several more.
-	exactAlarms = 4096
 )
 
 // Event is a route, the end of the lookup, the result of a call, or else only the passing of time.
@@ -97,6 +94,8 @@ type Canvass[T any] struct {
 	followed []overlay.Route
 	calls    []Target
 	alarms   []time.Time
+	// awaited are the times that Due has been asked about since the last event.
+	awaited []time.Time
 	// final is set when no request is to be repeated any more.
 	final bool
 }
@@ -105,6 +104,7 @@ type Canvass[T any] struct {
 func (c *Canvass[T]) Step(e Event[T]) {
 	c.Now, c.Link, c.roster.members = e.At, e.Link, e.Link.Members
 	c.alarms = slices.DeleteFunc(c.alarms, func(t time.Time) bool { return !t.After(c.Now) })
+	c.awaited = c.awaited[:0]
 	switch {
 	case e.Route != nil:
 		if len(c.roster.routes) < ring.Quorum {
@@ -135,28 +135,21 @@ func (c *Canvass[T]) Step(e Event[T]) {
 // Actions returns what has been decided since it was last called.
 func (c *Canvass[T]) Actions() Actions {
 	a := Actions{Calls: c.calls}
-	if c.calls = nil; len(c.alarms) > 0 {
-		a.Wake = slices.MinFunc(c.alarms, time.Time.Compare)
+	c.calls = nil
+	if times := slices.Concat(c.alarms, c.awaited); len(times) > 0 {
+		a.Wake = slices.MinFunc(times, time.Time.Compare)
 	}
 	return a
 }
 
 // WakeAt asks for an event at t.
-func (c *Canvass[T]) WakeAt(t time.Time) {
-	var slack time.Duration
-	if len(c.alarms) >= exactAlarms {
-		slack = time.Millisecond
-	}
-	willDo := func(alarm time.Time) bool { return !alarm.Before(t) && alarm.Sub(t) <= 2*slack }
-	if !slices.ContainsFunc(c.alarms, willDo) {
-		c.alarms = append(c.alarms, t.Add(slack))
-	}
-}
+func (c *Canvass[T]) WakeAt(t time.Time) { c.alarms = append(c.alarms, t) }
 
-// Due reports whether t has come, and if not asks for an event then.
+// Due reports whether t has come. If not, the next event comes no later, and the caller then asks again.
+// It leaves no alarm, since a time that follows a draining queue differs at every event.
 func (c *Canvass[T]) Due(t time.Time) bool {
 	if c.Now.Before(t) {
-		c.WakeAt(t)
+		c.awaited = append(c.awaited, t)
 		return false
 	}
 	return true

@@ -5,11 +5,11 @@
 **Cause,** by reading. A relay's time to answer includes the reader's upload queue, which is another at every step. So each step set a new alarm for every waiting relay, and each alarm made a step.
 In virtual time that goes on at every nanosecond. On a real clock it would take a core until the relays are late.
 
-**Fix.** Beyond 4,096 alarms, new ones are a millisecond apart, and up to 2 ms late.
+**Fix.** `Canvass.Due` leaves no alarm. It bounds only the wait for the next event, after which the caller asks again if it still cares. That also ends the steps for peers that had long answered.
 
-**Better, and not tried.** Forget at each step the alarms that `Due` has set, since it sets them again.
+**Cost.** One transcript had rested on such a stale alarm. On a later page, after one relay has refused, the third is now asked when the second fails or is late, and not when the first would have been late.
 
-**Tests.** That one, and `TestAlarmsThatDriftStayFewAndNoneIsEarly`.
+**Tests.** That one, and `TestATimeThatDriftsCostsOneEvent`.
 
-**A wrong guess.** With bounds of 256 and 1,024, `TestANetworkKeepsItsPaceAtThreeTimesItsPostsAndRecovers` failed on CI's seed: short of processor time, the network saved 5.1 posts a second, where 5.6 are demanded.
-It passed once with 4,096, so we took that. It then failed with 4,096 too, with the same figure. So the bound is probably not the cause, and one seed does not replay that test alike. It had passed three times before this fix. That is not traced.
+**A failed attempt** (a33f5daf) kept the alarms, and set them a millisecond apart once there were 256. `TestANetworkKeepsItsPaceAtThreeTimesItsPostsAndRecovers` then failed on CI's seed.
+It passed once with a bound of 4,096, so we took that, which was tuning to a test. It failed again with the same figure. That test had [a cause of its own](../load/pace-swings-when-processors-are-short.md).
