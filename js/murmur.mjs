@@ -183,7 +183,8 @@ function forThisRun() {
  */
 export async function connect(url, { network, keys, second, memory = globalThis.localStorage ?? forThisRun() } = {}) {
   const base = url.replace(/\/+$/, "");
-  const status = await requestJSON(`${base}/v1/status`);
+  // A change of a list may have spent the rate just before the page was reloaded.
+  const status = await withinTheRate(() => requestJSON(`${base}/v1/status`));
   if (network && network !== status.network) throw invalid("the gateway is of another network");
   const key = keys && hexOf(new Uint8Array(await crypto.subtle.exportKey("raw", keys.publicKey)));
   const other = second ? await connect(second, { network: status.network, keys, memory }) : undefined;

@@ -140,6 +140,14 @@ test("a draft that was kept as JSON is the same post, and a bad date is no forge
   await assert.rejects(ann.publish({ text: "kept", time: new Date("someday") }), { code: "invalid" });
 });
 
+test("an app that is reloaded just after it has spent its rate still connects", async () => {
+  let refusal;
+  do refusal = await honestFetch(`${url}/v1/writes/prepare`, { method: "POST", body: "{}" });
+  while (refusal.status !== 429);
+  lying(async () => (lying(honestFetch), refusal));
+  assert.equal((await connect(url)).network, ann.network);
+});
+
 test("a proxy's login page and a broken stream are unreachable", async () => {
   lying(async () => new Response("<html>Log in"));
   await assert.rejects(connect(url), { code: "unreachable" });
