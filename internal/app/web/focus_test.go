@@ -3,6 +3,7 @@ package web_test
 import (
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -26,6 +27,24 @@ func TestALateProfileLeavesTheFocusWhereTheMemberPutIt(t *testing.T) {
 		page.want(script(`document.querySelector("#identity").value === %s`, name))
 		page.press(kb.Escape)
 		page.counts("dialog[open]", 0)
+	}
+}
+
+func TestALateProfileLeavesTheDialogWhereTheMemberScrolledIt(t *testing.T) {
+	link := linkTo(t, &scriptedPeer{identities: []api.Identity{{Name: api.DefaultIdentity, Key: stranger}}})
+	page := open(t, link.url)
+	page.do(chromedp.EmulateViewport(1180, 500))
+	page.sees("#open-profile", "")
+	_, release := link.hold("GET /v1/profiles")
+	page.click("#open-profile")
+	page.sees("#withdraw-mutes", "")
+	page.holds(`document.querySelector("#leaving").scrollIntoView()`)
+	const top = `document.querySelector("#withdraw-mutes").getBoundingClientRect().top`
+	before := run(page, chromedp.Evaluate[float64](top))
+	release()
+	page.focusIsOn("#username")
+	if after := run(page, chromedp.Evaluate[float64](top)); after != before {
+		t.Errorf("a button has moved from %v to %v", before, after)
 	}
 }
 

@@ -123,7 +123,7 @@ async function load({ keepsFocus = false } = {}) {
   let outcome = await read(signal);
   if (signal.aborted) return;
   fillForm(outcome, signal);
-  if (document.activeElement === title) fields.username.focus();
+  if (document.activeElement === title) fields.username.focus({ preventScroll: true }); // the member may have scrolled on
   while (outcome.hasFailed) {
     await sleep(retryMs);
     if (signal.aborted || !byId("profile-dialog").open) return;
