@@ -26,11 +26,14 @@ type Control struct {
 	pace           pace
 }
 
-// Answered counts an answer. A peer marks its answers while it is short of upload or disk.
+// Answered counts an answer. A peer marks its answers while it is short of upload or disk, or its packets queue.
 func (c *Control) Answered(now time.Duration, marked bool) {
 	c.advance(now)
 	c.steady.note(now, marked, steadyAnswers)
-	c.latest.note(now, marked, latestAnswers)
+	// Peers mark for a long queue too. Counted again here, it would hold writers back for seconds after it has drained.
+	if !c.Queueing() {
+		c.latest.note(now, marked, latestAnswers)
+	}
 }
 
 // RoundTrip takes the median of the latest round trips to all peers.

@@ -152,3 +152,17 @@ func TestWritersShareACapacityOfAnySizeEvenlyAndKeepItsQueueShort(t *testing.T) 
 		}
 	}
 }
+
+func TestMarksForAQueueThatTheWriterSeesEndWithIt(t *testing.T) {
+	after := func(marked float64) float64 {
+		var w writer
+		w.rate(Needed, 30*time.Second, 0, 100*ms)
+		w.RoundTrip(w.now, 300*ms)
+		w.rate(Needed, 2*time.Second, marked, 300*ms)
+		w.RoundTrip(w.now, 100*ms)
+		return w.rate(Needed, 200*ms, 0, 100*ms)
+	}
+	if with, without := after(1), after(0); with < without {
+		t.Errorf("%.0f rounds a second follow a marked queue, and %.0f a plain one", with, without)
+	}
+}
