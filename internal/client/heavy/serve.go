@@ -25,8 +25,7 @@ func (m *Map) serve(ctx context.Context) {
 	m.workers.Go(func() {
 		for async.Await(ctx, m.wantSurvey) {
 			m.Survey(ctx)
-			async.Sleep(ctx, surveyLasts)
-			async.Ready(m.wantSurvey) // those who asked meanwhile had a fresh one
+			async.Ready(m.wantSurvey) // those who asked meanwhile wanted this one
 		}
 	})
 }
@@ -51,10 +50,13 @@ func (m *Map) collectedWidths() wire.Widths {
 	if table := m.Overlay.View().Arc; table.From == table.To {
 		return m.noticedOn(table)
 	}
-	m.wantSurvey.Raise()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.Now().Sub(m.surveyedAt).Abs() > surveyKept {
+	age := m.Now().Sub(m.surveyedAt).Abs()
+	if age >= surveyLasts {
+		m.wantSurvey.Raise()
+	}
+	if age > surveyKept {
 		return nil
 	}
 	return m.surveyed

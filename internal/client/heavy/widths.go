@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -75,6 +74,14 @@ func (m *Map) noticedOn(arc ring.Arc) wire.Widths {
 	return encodeWidths(widestOn(arc, all, maxWidths))
 }
 
+// Cells returns the arcs of a survey. There are none for a peer that has had every notice itself, or stores nothing.
+func (m *Map) Cells() []ring.Arc {
+	if table := m.Overlay.View().Arc; table.From != table.To {
+		return cellsFor(table)
+	}
+	return nil
+}
+
 // cellsFor divides the ring into arcs of half a table. A member on one has had notice of every term on it.
 func cellsFor(table ring.Arc) []ring.Arc {
 	cells := make([]ring.Arc, int(math.Ceil(2/max(table.Share(), 1.0/maxWidths))))
@@ -87,26 +94,36 @@ func cellsFor(table ring.Arc) []ring.Arc {
 
 // Survey collects the widths of all terms, for the peers that will ask this member.
 func (m *Map) Survey(ctx context.Context) {
-	view, all := m.Overlay.View(), widths{}
-	if view.Arc.From == view.Arc.To {
-		return // it has had every notice itself, or stores nothing
-	}
-	var mu sync.Mutex
+	cells := m.Cells()
+	found := make([]wire.Widths, len(cells))
 	var asking errgroup.Group
 	asking.SetLimit(cellsAtOnce)
-	cells := cellsFor(view.Arc)
-	for _, cell := range cells {
+	for i, cell := range cells {
 		asking.Go(func() error {
-			lists := ask(ctx, m, wire.NoticedMethod, cell, m.Overlay.Among(cell, 2*ring.Quorum), ring.Quorum, short)
-			found := widestOn(cell, agreedWidths(lists), max(maxWidths/len(cells), leastPerCell))
-			mu.Lock()
-			defer mu.Unlock()
-			maps.Copy(all, found)
+			found[i] = m.SurveyCell(ctx, cell)
 			return nil
 		})
 	}
 	_ = asking.Wait() // none fails
+	m.KeepSurvey(slices.Concat(found...))
+}
+
+// SurveyCell returns the median of what three members on a cell have had notice of.
+func (m *Map) SurveyCell(ctx context.Context, cell ring.Arc) wire.Widths {
+	lists := ask(ctx, m, wire.NoticedMethod, cell, m.Overlay.Among(cell, 2*ring.Quorum), ring.Quorum, short)
+	return encodeWidths(widestOn(cell, agreedWidths(lists), max(int(maxWidths*cell.Share()), leastPerCell)))
+}
+
+// KeepSurvey takes the widths of all cells, in order, as what this member will answer.
+func (m *Map) KeepSurvey(found wire.Widths) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.surveyed, m.surveyedAt = encodeWidths(all), m.Now()
+	m.surveyed, m.surveyedAt = found, m.Now()
+}
+
+// WideTerms counts the terms for which the map has a width.
+func (m *Map) WideTerms() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.widths)
 }

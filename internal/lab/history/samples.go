@@ -101,6 +101,7 @@ const (
 	SilentReplicas GaugeName = "share of replicas silent and not yet replaced" // 0 to 1
 	AbsentReplicas GaugeName = "share of replicas silent, stalled ones aside"  // 0 to 1
 	FirstContacts  GaugeName = "share of requests that were first contacts"    // 0 to 1, since the last reading
+	HaveWidths     GaugeName = "share of awake peers with widths as the traffic starts"
 	TableSize      GaugeName = "mean peers in a routing table"
 	MachineLoad    GaugeName = "share of the machine's CPU in use" // 0 to 1
 	Lateness       GaugeName = "lateness of the lab's timers, ms"

@@ -53,7 +53,7 @@ type Gauge struct {
 }
 
 var shareGauges = []history.GaugeName{
-	history.SilentReplicas, history.AbsentReplicas, history.FirstContacts, history.MachineLoad,
+	history.SilentReplicas, history.AbsentReplicas, history.FirstContacts, history.MachineLoad, history.HaveWidths,
 }
 
 func measureGauges(record *history.Record) []Gauge {

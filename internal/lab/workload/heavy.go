@@ -38,8 +38,15 @@ func isSteady(s scenario.Surge) bool {
 	return s.From < 0 && s.Posts > 0 && !strings.HasPrefix(s.Term, "#")
 }
 
-// HasCommonWords reports whether the lead-in gives some words the lanes that they would always have.
-func (w *Workload) HasCommonWords() bool {
-	part := w.cfg.Sampling.Part
-	return part == scenario.CommonWords || part == scenario.MiddleWords || slices.ContainsFunc(w.cfg.Surges, isSteady)
+// HasCommonWords reports whether the lead-in gives some words the lanes that they would always have, if a home takes
+// so many posts a second.
+func (w *Workload) HasCommonWords(homeRate float64) bool {
+	switch part := w.cfg.Sampling.Part; {
+	case part == scenario.CommonWords || part == scenario.MiddleWords || slices.ContainsFunc(w.cfg.Surges, isSteady):
+		return true
+	case part != "" || w.cfg.From == 0 || w.postRate() < homeRate:
+		return false
+	}
+	v := w.vocabulary
+	return v.share(v.ranked[0])*w.postRate() >= homeRate
 }
