@@ -74,7 +74,8 @@ func TestALostReplyIsNoRefusal(t *testing.T) {
 
 	link.loseReplies("DELETE /v1/pending")
 	page.click("#open-pending")
-	page.click("#pending li:last-child button")
+	page.sees("#pending li:last-child", "is held") // until then the list and the purge's buttons change
+	page.click("#pending li:last-child button:last-child")
 	page.sees("#pending-error", "Not confirmed")
 }
 
