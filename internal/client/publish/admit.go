@@ -233,6 +233,7 @@ func (j *job) ask(record *posting.Record, period uint64, claim *posting.Record) 
 
 	j.standing, j.setback = b.standing, setbackOf(round)
 	j.heardOfLoss = j.heardOfLoss || slices.ContainsFunc(round.Answers(), func(a ruling) bool { return a.Body.Lost })
+	j.heardOfDoubt = j.heardOfDoubt || errors.Is(r.err, errInDoubt)
 	if all := round.Answers(); !decided && len(all) >= ring.Quorum && slices.ContainsFunc(all, says(wire.SignedFree)) {
 		j.Admission = nil // too few still know its signers, and free signatures do not add up with others
 	}

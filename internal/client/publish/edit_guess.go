@@ -8,7 +8,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
-	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/store"
 )
 
@@ -175,22 +174,22 @@ func (j *job) mayBeContested() bool {
 
 // holdIfContested follows the admission of any write. That shows only a version which supersedes it.
 func (j *job) holdIfContested(r report) report {
-	if j.Sent || j.Adopted || j.isDuty() || !j.mayBeContested() {
+	if j.Sent || j.Adopted || j.isDuty() || !j.mayBeContested() && !j.mayBeOutdated() {
 		return r
 	}
 	versions := r.met
 	if r.admission != nil {
-		found, told := j.networksVersion()
+		found, isNews, told := j.networksVersion()
 		if !told {
 			return report{err: errAgain}
 		}
-		if found != nil && found.Supersedes(j.record) { // an admission misses what the author's shard has lost
+		if isNews || found != nil && found.Supersedes(j.record) { // an admission misses what the author's shard has lost
 			r = j.yieldToTrace(r, found)
 		}
 		versions = append([]*posting.Record{found}, r.met...)
 	}
 	i := slices.IndexFunc(versions, j.isContestedBy)
-	if i < 0 {
+	if i < 0 || !j.mayBeContested() {
 		return r
 	}
 	if err := j.holdUnsure(); err != nil {
@@ -198,19 +197,6 @@ func (j *job) holdIfContested(r report) report {
 	}
 	j.Former = append(j.Former, versions[i].Raw) // so that a confirm answers for it
 	return report{err: cmp.Or(j.save(), errAgain)}
-}
-
-// networksVersion asks the terms if the author's shard may have lost the post. A retraction there tells only that
-// there is a later edit.
-func (j *job) networksVersion() (found *posting.Record, told bool) {
-	found, completeness := j.Locate(j.ctx, shard.Author(j.record.Author, shard.Posts), j.record.ID)
-	if found != nil || completeness.IsWhole() || !completeness.IsAnswered() {
-		return found, found != nil || completeness.IsWhole()
-	}
-	known := j.newestFormer(nil)
-	found = j.traceOf(j.ctx, known)
-	isHidden := found != nil && found.IsRetraction() && found.Supersedes(known)
-	return found, !isHidden || !completeness.Waits()
 }
 
 func (j *job) isContestedBy(other *posting.Record) bool {

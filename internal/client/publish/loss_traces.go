@@ -61,6 +61,37 @@ func (j *job) withTrace(r report) report {
 	return j.yieldToTrace(r, trace)
 }
 
+// mayBeOutdated reports whether an edit was made from a version whose successors the author's shard may lack.
+func (j *job) mayBeOutdated() bool {
+	return j.record.IsEdit() && len(j.first.Former) > 0 && (j.heardOfLoss || j.heardOfDoubt)
+}
+
+// networksVersion asks the terms if the author's shard may have lost the post. isNews says that they show a write which
+// the job does not know. Even an early one counts: it has terms of its own, under which alone a delete may lie.
+func (j *job) networksVersion() (found *posting.Record, isNews, told bool) {
+	found, completeness := j.Locate(j.ctx, shard.Author(j.record.Author, shard.Posts), j.record.ID)
+	if completeness.IsWhole() || !completeness.IsAnswered() || found != nil && found.Supersedes(j.record) {
+		return found, false, found != nil || completeness.IsWhole()
+	}
+	known := posting.Merge(found, j.beforeOwnEdits(j.newestFormer(nil)))
+	trace := j.traceOf(j.ctx, known)
+	isNews = trace != nil && trace.Supersedes(known) && !j.displaces(trace.Raw)
+	isHidden := isNews && trace.IsRetraction()
+	return posting.Merge(found, trace), isNews, !isHidden || !completeness.Waits()
+}
+
+// beforeOwnEdits returns the version from which this device's pending edits lead to one. They have left no trace yet.
+func (j *job) beforeOwnEdits(version *posting.Record) *posting.Record {
+	for version != nil {
+		earlier := j.jobOf(version)
+		if earlier == nil || len(earlier.first.Former) == 0 || !version.Supersedes(earlier.base()) {
+			break
+		}
+		version = earlier.base()
+	}
+	return version
+}
+
 // yieldToTrace has the job meet a later version that its terms show. A retraction only says that one lies somewhere.
 func (j *job) yieldToTrace(r report, trace *posting.Record) report {
 	if !trace.IsRetraction() {

@@ -43,3 +43,59 @@ func TestAnOfflineEditLosesToLaterWritesThatItsShardHasLost(t *testing.T) {
 		})
 	}
 }
+
+// The laptop knows only the old word, under which the phone's rewording has left nothing but an early retraction.
+func TestAnEditMeetsWhatFollowedARewordingThatItsShardHasLost(t *testing.T) {
+	for _, when := range []string{"offline", "offline until the flag", "under the flag"} {
+		t.Run(when, func(t *testing.T) {
+			beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
+				const deleted, editedTwice, overtaken, reworded, extended, posts = 0, 1, 2, 3, 4, 5
+				added, last, again, old, rewording := l.words[0], l.words[1], l.words[2], l.words[3:8], l.words[8:13]
+				var post [posts]api.Receipt
+				for i := range post {
+					post[i] = l.Save(l.laptop, api.Draft{Text: old[i]})
+					text := rewording[i]
+					if i == extended {
+						text += " " + old[i]
+					}
+					Must(l.phone.Edit(l.Ctx, post[i].ID, api.Edit{Text: text}))
+				}
+				l.Drain(l.phone)
+				edit := func() {
+					for i := range post {
+						Must(l.laptop.Edit(l.Ctx, post[i].ID, api.Edit{Text: added + " " + old[i]}))
+					}
+					_, _ = l.laptop.Edit(l.Ctx, post[editedTwice].ID, api.Edit{Text: again}) // it may know by now
+				}
+				if when != "under the flag" {
+					Offline(l.laptop, true)
+					edit()
+					time.Sleep(time.Minute)
+				}
+				tablet := l.LaptopOf(l.phone)
+				l.delete(tablet, post[deleted].ID)
+				l.delete(tablet, post[editedTwice].ID)
+				Must(tablet.Edit(l.Ctx, post[overtaken].ID, api.Edit{Text: last}))
+				l.Drain(tablet)
+
+				l.kill(l.phone, tablet)
+				if Offline(l.laptop, when == "offline"); when == "under the flag" {
+					edit()
+				}
+				time.Sleep(time.Minute)
+				l.ExpectShown(again)
+				l.AcceptLoss(l.members[shardHolders:])
+				Offline(l.laptop, false)
+				l.Drain(l.laptop)
+				l.expectNothingUnder(append([]string{again, old[deleted]}, rewording...)...)
+				if when == "under the flag" { // it is then later than the tablet's edit
+					l.ExpectShown(added, post[overtaken], post[reworded], post[extended])
+					l.ExpectShown(last)
+				} else {
+					l.ExpectShown(added, post[reworded], post[extended])
+					l.ExpectShown(last, post[overtaken])
+				}
+			})
+		})
+	}
+}

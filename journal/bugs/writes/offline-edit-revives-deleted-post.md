@@ -14,4 +14,4 @@
 
 **Test.** `TestAnOfflineEditLosesToLaterWritesThatItsShardHasLost`.
 
-**Left.** Another tester brought a deleted post back all the same. One device reworded it, the offline one edited it later, and a third deleted it. The old word then probably has only the earlier retraction, which does not supersede the edit. No test shows that.
+**Left.** Another tester brought a deleted post back all the same. One device reworded it, the offline one edited it later, and a third deleted it. That is [fixed since](edit-misses-a-lost-rewording.md).
