@@ -86,21 +86,30 @@ func TestNoRemovalIsCalledSavedUnderALoss(t *testing.T) {
 			}
 		}
 		time.Sleep(Due)
-		for _, label := range []string{api.FollowsLabel, api.MuteListLabel} {
-			expectLost(t, label, Must(phone.Search(w.Ctx, api.Request{Query: label + " from:me"})), 0)
+		expectLost(t, "the follows", Must(phone.Search(w.Ctx, api.Request{Query: "has:follows from:me"})), 0)
+		mutes := Must(phone.Search(w.Ctx, api.Request{Query: "has:mutes from:me"}))
+		if expectLost(t, "the mutes", mutes, 1); len(mutes.Results) > 0 && len(mutes.Results[0].Payload) > 0 {
+			t.Error("the list has a key, and not just its leap")
 		}
 	})
 }
 
 func TestAFollowedListOfMutesStaysAsItWasUnderALoss(t *testing.T) {
-	InWorld(t, 6, 10000, func(_ *testing.T, w *World) {
+	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
 		lose, phone := losing(w), w.Phone()
 		publisher, ana := w.Peers[0], speak(w, w.Peers[1])
 		Must(0, publisher.SetMuted(w.Ctx, ana, true))
 		list := Must(publisher.PublishMutes(w.Ctx, "", true)).Key
 		Must(phone.FollowMutes(w.Ctx, "", list, true))
 		lose(shardOf(list))
-		Must(publisher.PublishMutes(w.Ctx, "", false)) // to a reader, that is as if its records were lost
+		// To a reader, a withdrawal is as if the list's records were lost.
+		if got, err := publisher.PublishMutes(w.Ctx, "", false); !errors.Is(err, api.ErrUnavailable) {
+			t.Errorf("the withdrawal is %q: %v", got.State, err)
+		}
+		time.Sleep(Due)
+		expectLost(t, "the list", Must(phone.Search(w.Ctx, api.Request{Query: "has:mutes from:" + list})), 1)
+		withdrawals := api.Request{Query: "has:mutes has:withdrawn from:" + list}
+		expectLost(t, "its withdrawal", Must(phone.Search(w.Ctx, withdrawals)), 1)
 		for range 3 {
 			time.Sleep(time.Minute)
 			expectHeard(w, phone, api.Request{})
