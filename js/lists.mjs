@@ -77,10 +77,17 @@ export function checked(keys) {
 export function listOf(murmur, label, author) {
   if (!author) throw failure("invalid", "writing needs the option keys");
   const { withdrawals } = turnsOf(murmur, label);
+  /** @type {string | undefined} */
+  let gap;
   /** @type {import("./sets.mjs").Store} */
   const store = {
+    gap: () => gap,
     find: async (labels) => {
-      const read = () => recordsOf(murmur, `${labels.join(" ")} from:${author}`);
+      const read = async () => {
+        const { posts, gap_until } = await recordsOf(murmur, `${labels.join(" ")} from:${author}`);
+        gap = gap_until ?? gap;
+        return posts;
+      };
       if (author !== murmur.key) return read();
       for (const id of murmur.recent.pending()) await askAfter(murmur, id);
       return murmur.recent.applyTo(labels, read);
@@ -117,16 +124,18 @@ const askAfter = (murmur, id) =>
  */
 async function recordsOf(murmur, query) {
   const posts = [];
+  let gap_until;
   /** @type {{limit: number, cursor?: string}} */
   const page = { limit: pageSize };
   for (let asked = 0; asked <= 2 * maxKeys; asked += pageSize) {
-    const { results, partial, next } = await withinTheRate(() => murmur.search(query, page));
-    if (partial) throw failure("unavailable", "too few replicas answer to read the list; try again");
-    posts.push(...results);
-    if (!next) break;
-    page.cursor = next;
+    const answer = await withinTheRate(() => murmur.search(query, page));
+    if (answer.partial) throw failure("unavailable", "too few replicas answer to read the list; try again");
+    posts.push(...answer.results);
+    gap_until ??= answer.gap_until;
+    if (!answer.next) break;
+    page.cursor = answer.next;
   }
-  return posts;
+  return { posts, gap_until };
 }
 
 /**

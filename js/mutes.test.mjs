@@ -88,6 +88,34 @@ test("a withdrawal ends a change that is under way", async () => {
   assert.deepEqual([await change, drafts.length], [null, 1]);
 });
 
+test("under a gap, keys and withdrawals take epochs above all that may be lost", async (t) => {
+  const [author, honestFetch] = [await connect(url, { keys: await newKeys() }), fetch];
+  let gap_until = "2026-01-01T00:00:00Z";
+  t.mock.method(globalThis, "fetch", async (path, init) => {
+    const reply = await honestFetch(path, { ...init, headers: { "X-Forwarded-For": "192.0.2.1" } }); // a rate of its own
+    if (!reply.ok || !path.includes("/v1/search")) return reply;
+    return Response.json({ ...(await reply.json()), shards: [{ gap_until }] });
+  });
+  const publishing = t.mock.method(author, "publish");
+  /** Gives the epoch of each post since the last call, and whether it has a key. */
+  const posted = () => {
+    const made = publishing.mock.calls.map(({ arguments: [{ labels, payload }] }) => [Number(labels[1]?.slice(10)), payload !== ""]);
+    publishing.mock.resetCalls();
+    return made;
+  };
+  const leap = Date.parse(gap_until) / 1000;
+  await publishMutes(author, { muted: keys.slice(0, 1) });
+  await publishMutes(author, { muted: keys.slice(1, 2) });
+  assert.deepEqual(posted(), [[leap, false], [leap, true], [leap, true]]);
+  gap_until = "2026-01-01T00:10:00Z";
+  await withdrawMutes(author);
+  await publishMutes(author, { muted: keys.slice(2, 3) });
+  assert.deepEqual([posted(), await mutesOf(author, String(author.key))], [[[leap + 601, false], [leap + 601, true]], [keys[2]]]);
+  gap_until = "9999-01-01T00:00:00Z";
+  await withdrawMutes(author);
+  assert.ok(posted()[0][0] <= Date.now() / 1000 + 3601);
+});
+
 test("a removal after a renewal deletes the entry that another device is making of the first pack", async () => {
   const [posts, deleted, some] = [new Map(), new Set(), keys.slice(0, 16)];
   let [made, wake] = [0, () => {}];

@@ -8,6 +8,7 @@ import { base64Of, bytesOf, hexOf } from "./records.mjs";
  * @property {(labels: string[]) => Promise<Post[]>} find gives all that have these labels
  * @property {(draft: Draft) => Promise<string>} post gives the id
  * @property {(id: string) => Promise<unknown>} delete
+ * @property {() => string | undefined} [gap] gives the date up to which the reads so far may lack posts
  */
 
 /** @type {(post: {text: string, labels: string[]}) => boolean} */
@@ -16,6 +17,9 @@ export const isSetRecord = ({ text, labels }) =>
 
 const withdrawalLabel = "has:withdrawn";
 const packSize = 16;
+
+/** This is ahead of any true gap's date. Without a bound, a gateway could have a set use up its epochs. */
+const farthestGapMs = 60 * 60 * 1000;
 
 /** @type {(post: Post) => string[]} */
 const keysOf = ({ payload }) => hexOf(bytesOf(payload)).match(/.{64}/g) ?? [];
@@ -79,6 +83,7 @@ export class KeySet {
   async update(add, remove) {
     const posts = await this.#read();
     const [epoch, live] = [currentEpoch(posts), current(posts)];
+    const leap = Math.max(epoch, this.#leap());
     const members = new Set(live.flatMap(keysOf));
     const isWithdrawn = async () => currentEpoch(await this.#read(withdrawalLabel)) > epoch;
     const unwanted = live.filter((post) => keysOf(post).some((key) => remove.includes(key)));
@@ -98,8 +103,11 @@ export class KeySet {
       await this.#store.delete(pack.id);
     }
     for (const id of entries) await this.#store.delete(id);
+    // A withdrawal that is made once the gap has ended must see the epoch, or it would not void keys that are on their way.
+    const isAnnounced = leap === epoch || live.some((post) => epochOf(post) >= leap && !post.payload);
+    if (add.length > 0 && !isAnnounced) await this.#store.post(this.#draft(leap, []));
     for (const keys of grouped(new Set(add), packed)) {
-      await this.#store.post(this.#draft(epoch, keys));
+      await this.#store.post(this.#draft(leap, keys));
       if (await isWithdrawn()) return this.#deleteVoid().then(() => null);
       for (const [id, key] of old) if (keys.includes(key)) await this.#store.delete(id);
     }
@@ -109,9 +117,15 @@ export class KeySet {
 
   /** Empties the set, and voids what other devices have yet to send. */
   async withdraw() {
-    const epoch = Math.max(0, ...(await this.#read()).map(epochOf)) + 1;
+    const epoch = Math.max(...(await this.#read()).map(epochOf), this.#leap()) + 1;
     await this.#store.post(this.#draft(epoch, [], withdrawalLabel));
     await this.#deleteVoid(epoch);
+  }
+
+  /** Returns an epoch above those of all records that may be lost, or 0. No set is withdrawn once a second. */
+  #leap() {
+    const gap = this.#label === "has:mutes" && Date.parse(this.#store.gap?.() ?? ""); // no other set is ever withdrawn
+    return Math.max(Math.floor(Math.min(gap || 0, Date.now() + farthestGapMs) / 1000), 0);
   }
 
   /** @param {string[]} narrower */

@@ -241,6 +241,8 @@ func (a *Account) plan(ctx context.Context, c *listChange) (api.MuteListReceipt,
 	if c.label == api.FollowsLabel {
 		a.follows.Set(c.owner, c.copyOf(set))
 	}
+	gap, _ := c.copied.Gap()
+	c.Over(gap, a.clock.Now())
 	step, err := c.Next(set)
 	receipt.Listed, receipt.Writes = c.Size(set), c.writesOf(step)
 	switch {
@@ -261,7 +263,7 @@ func (a *Account) plan(ctx context.Context, c *listChange) (api.MuteListReceipt,
 
 // mayBeUndone reports whether a lost record may have a key that it removes. That holds even for a key which it finds.
 func (c *listChange) mayBeUndone() bool {
-	return c.copied.IsLost() && len(c.unmuted)+len(c.unfollowed) > 0
+	return c.copied.IsLost() && (!c.Public || len(c.unmuted)+len(c.unfollowed) > 0)
 }
 
 // checkSize judges only the first read, so that other devices' changes stop none halfway.

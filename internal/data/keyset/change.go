@@ -3,12 +3,16 @@ package keyset
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
 // ErrWithdrawn ends a change whose set has been withdrawn since it began.
 var ErrWithdrawn = errors.New("the set has been withdrawn")
+
+// farthestGap is ahead of any true gap's date. Without a bound, liars could have a set use up its epochs.
+const farthestGap = time.Hour
 
 // Change is one update or withdrawal of a set. Its driver reads the set, makes the writes that Next returns, tells
 // Posted of each post that is accepted, and repeats that until Next has no more. It may stop anywhere.
@@ -25,8 +29,10 @@ type Change struct {
 	unpacked map[string]bool
 	// withdraws says that its withdrawal is yet to be posted, and withdrew that it has been.
 	withdraws, withdrew bool
-	// epoch is that of its posts, once it has begun.
+	// epoch is the set's as the change begins, or the one that it begins by withdrawing.
 	epoch uint64
+	// leap is the lowest epoch in which it may post, since no lost record has a higher one.
+	leap  uint64
 	begun bool
 }
 
@@ -43,6 +49,14 @@ func Update(label string, add, remove []posting.Key) *Change {
 func (c *Change) Renewing(keys []posting.Key) *Change {
 	c.renew = asSet(keys)
 	return c
+}
+
+// Over tells a change, before Next, that its read names a gap up to some date, or else the zero time. The lost records
+// may return, and nobody knows their epochs. But no set is withdrawn once a second, so the date is above them all.
+func (c *Change) Over(gap, now time.Time) {
+	if !c.begun && !gap.IsZero() && c.label == posting.MutesLabel { // no other set is ever withdrawn
+		c.leap = uint64(max(min(gap.Unix(), now.Add(farthestGap).Unix()), 0))
+	}
 }
 
 func asSet(keys []posting.Key) map[posting.Key]bool {
@@ -125,7 +139,7 @@ func (c *Change) Next(s Set) (Step, error) {
 
 func (c *Change) nextOfWithdrawal(s Set) Step {
 	if !c.begun {
-		c.begun, c.epoch = true, 1
+		c.begun, c.epoch = true, c.leap+1
 		for _, r := range s {
 			c.epoch = max(c.epoch, r.Epoch()+1)
 		}
@@ -195,17 +209,22 @@ func (c *Change) unpack(pack Record, isPending map[string]bool, step *Step) (don
 // addTo packs only what fills a pack, since a key in an entry is the cheaper to remove. It puts no key in a second
 // pack, so renewals leave each in at most two records.
 func (c *Change) addTo(s Set, step *Step) {
-	members, unsent, packed := s.Keys(), map[posting.Key]bool{}, map[posting.Key]bool{}
+	epoch := max(c.epoch, c.leap)
+	members, unsent, packed := map[posting.Key]bool{}, map[posting.Key]bool{}, map[posting.Key]bool{}
 	for _, r := range s {
-		if r.Epoch() < c.epoch || r.Deleting {
+		if r.Epoch() < epoch || r.Deleting {
 			continue
 		}
 		for _, key := range r.Keys() {
+			members[key] = true
 			unsent[key] = unsent[key] || r.Pending && !r.IsUnpacked() // any device can name an entry of a pack
 			packed[key] = packed[key] || len(r.Keys()) > 1
 		}
 	}
 	c.add = slices.DeleteFunc(c.add, func(key posting.Key) bool { return members[key] && !c.renew[key] || unsent[key] })
+	if len(c.add) == 0 || !c.announce(s, step) {
+		return
+	}
 	var loose, single []posting.Key
 	for _, key := range c.add {
 		if packed[key] {
@@ -215,11 +234,30 @@ func (c *Change) addTo(s Set, step *Step) {
 		}
 	}
 	for ; len(loose) >= PackSize; loose = loose[PackSize:] {
-		step.Posts = append(step.Posts, newRecord(c.label, c.epoch, loose[:PackSize]))
+		step.Posts = append(step.Posts, newRecord(c.label, epoch, loose[:PackSize]))
 	}
 	for entry := range slices.Chunk(slices.Concat(loose, single), 1) {
-		step.Posts = append(step.Posts, newRecord(c.label, c.epoch, entry))
+		step.Posts = append(step.Posts, newRecord(c.label, epoch, entry))
 	}
+}
+
+// announce reports whether other devices can see the epoch in which the change posts keys, and else posts a record of
+// it that has none. A withdrawal that is made once the gap has ended would not void those keys otherwise.
+func (c *Change) announce(s Set, step *Step) (done bool) {
+	has := func(pending bool) bool {
+		return slices.ContainsFunc(s, func(r Record) bool {
+			return r.Epoch() >= c.leap && len(r.Keys()) == 0 && !r.Deleting && r.Pending == pending
+		})
+	}
+	switch {
+	case c.leap <= c.epoch || has(false):
+		return true
+	case has(true):
+		step.Waits = true
+	default:
+		step.Posts = append(step.Posts, newRecord(c.label, c.leap, nil))
+	}
+	return false
 }
 
 // findReplaced takes no pack. Another device may be unpacking it, and a later removal needs it to name those entries.

@@ -8,8 +8,9 @@
 //     whose ID follows from the pack. To remove a key, a device posts those entries, deletes the pack, and then
 //     that key's entry. Devices that do so at once post the same entries, so each one's tombstones hold for all.
 //   - A withdrawal has no keys, and begins an epoch. Every record names its epoch, and those of earlier ones are void.
+//   - A leap has no keys either. It announces an epoch above all that the network may have lost, and voids nothing.
 //
-// No rule compares dates.
+// No rule compares the dates of records.
 package keyset
 
 import (
