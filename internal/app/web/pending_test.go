@@ -2,6 +2,8 @@ package web_test
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
@@ -59,6 +61,30 @@ func TestAPendingPostIsMadeOnceOutlivesAReloadAndCanBeCancelled(t *testing.T) {
 	page.counts("#activity li", 1)
 	page.click("#activity span button")
 	page.hasValue("#draft", "said once")
+}
+
+func TestACancelThatAPollOvertakesHasOneLine(t *testing.T) {
+	link := linkTo(t, lonePeer(t))
+	page := open(t, link.url)
+	page.post("said once")
+	page.sees("#activity .badge", "pending")
+	noticed := make(chan struct{})
+	link.divert("DELETE /v1/pending", func(w http.ResponseWriter, r *http.Request) {
+		reply := httptest.NewRecorder()
+		link.peer.ServeHTTP(reply, r)
+		select {
+		case <-noticed:
+			w.WriteHeader(reply.Code)
+			_, _ = reply.Body.WriteTo(w)
+		case <-r.Context().Done():
+		}
+	})
+	page.click("#open-pending")
+	page.click("#pending button")
+	page.sees("#activity", "It has been cancelled or deleted.")
+	close(noticed)
+	page.sees("#activity", "It is taken back.")
+	page.want(`document.querySelectorAll("#activity li").length === 1`)
 }
 
 func TestASecondProfileEditKeepsAPendingRename(t *testing.T) {

@@ -12,6 +12,14 @@ export const pendingNote = "Your peer has it and keeps trying, even after a rest
 byId("tray").showPopover();
 new ResizeObserver(() => document.documentElement.style.setProperty("--tray", `${byId("tray").offsetHeight}px`)).observe(byId("tray"));
 
+const cancels = new Set(); // those under way on this page
+
+/** A poll can see a cancel before its reply comes, and the line must still be watching then. @param {Promise<unknown>} cancel */
+export function whileCancelling(cancel) {
+  cancels.add(cancel);
+  return cancel.finally(() => cancels.delete(cancel));
+}
+
 /** Adds a line about a subject, such as a post's text. Fill it in with show. */
 export function addActivity(subject, onDismiss = () => {}) {
   const badge = element("span");
@@ -45,8 +53,9 @@ export function addActivity(subject, onDismiss = () => {}) {
       this.show(isRefusal(error) ? "failed" : "unconfirmed", whyFailed(error, ifRefused), action);
     },
     /** Calls check until it says that the change is no longer pending, or the line is dismissed. */
-    whilePending(check) {
-      return repeat(pollMs, async () => line.isConnected && (await check().catch(() => "pending")) === "pending");
+    async whilePending(check) {
+      await repeat(pollMs, async () => line.isConnected && (await check().catch(() => "pending")) === "pending");
+      await Promise.allSettled(cancels);
     },
     dismiss: end,
   };

@@ -1,5 +1,5 @@
 // Lists the writes that the peer has taken on and not yet saved, whoever made them, and cancels them.
-import { addActivity, pendingNote } from "./activity.js";
+import { addActivity, pendingNote, whileCancelling } from "./activity.js";
 import { call, explain, isRefusal, whyFailed } from "./api.js";
 import { draftButton } from "./compose.js";
 import { noteCancelledDelete } from "./deleted.js";
@@ -62,7 +62,7 @@ function row(write) {
       element("span", { class: "text", dir: "auto" }, ...isolated(describe(write) ?? "")),
       element("span", { class: "detail" }, `${listChangeOf(write) ? "List" : kinds[kind]} by ${as || fingerprint(key)}, ${moment.format(new Date(since))}; ${(kind === "edit" && editHolds[held]) || (holds[held] ?? waits[waiting])}`)),
     ...(held ? [button(confirmations[kind], unlessDoubled(() => confirm(write)))] : []),
-    write.cancellable ? button("Cancel", unlessDoubled(() => cancel(write))) : element("span", { class: "detail" }, "Already sent"));
+    write.cancellable ? button("Cancel", unlessDoubled(() => whileCancelling(cancel(write)))) : element("span", { class: "detail" }, "Already sent"));
 }
 
 async function confirm({ id }) {
