@@ -78,6 +78,8 @@ type walk[T any] struct {
 	paths   []*path
 	asked   map[peerid.ID]bool
 	results chan result[T]
+	// departure is that of a search's first requests. Later ones put no hedge off, since liars can cause them.
+	departure transport.Departure
 }
 
 type result[T any] struct {
@@ -142,6 +144,10 @@ func (w *walk[T]) attempt(ctx context.Context) {
 		case <-w.needed:
 			w.want, w.needed = max(w.want, agreeingFor(w.class)+btoi(w.hurried)), nil
 		case <-timer.C:
+			if left := time.Until(w.departure.At().Add(pace)); left > 0 {
+				timer.Reset(left)
+				continue
+			}
 			ticks++
 			slowing := max(0, ticks-quickHedges)
 			switch urgent := w.urgent(); {
@@ -218,7 +224,13 @@ func (w *walk[T]) send(ctx context.Context, p *path, queue *[]peerid.Peer) bool 
 			continue
 		}
 		w.asked[peer.ID] = true
-		sent := w.rt.tasks.TryGo(func() { async.Send(ctx, w.results, result[T]{w.ask(ctx, peer), p}) })
+		first := w.class == transport.Search && w.answers == 0 && len(w.paths) < w.want
+		sent := w.rt.tasks.TryGo(func() {
+			if first {
+				w.departure.Note(w.rt.ep, w.class)
+			}
+			async.Send(ctx, w.results, result[T]{w.ask(ctx, peer), p})
+		})
 		p.waiting += btoi(sent)
 		return sent
 	}

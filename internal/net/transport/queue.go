@@ -43,9 +43,10 @@ func (e *Endpoint) awaitTurn(ctx context.Context, to peerid.ID) (done func(), er
 	}
 }
 
-// QueueFor is how long a call of a class would wait behind our own.
+// QueueFor is how long a call of a class would wait behind our own, for the budget or on the link.
 func (e *Endpoint) QueueFor(class Class) time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.outflow.Queue(e.now(), callShare(class, false))
+	now := e.now()
+	return max(e.outflow.Queue(now, callShare(class, false)), e.callsLeave-now)
 }
