@@ -34,7 +34,7 @@ var update = flag.Bool("update", false, "rewrite the indented lines of the trans
 //	read TYPICAL [strained] [long] [given|rumoured|held=LIST] [proofs] [ticket]   begins one, with that round trip
 //	AT route CONTACT [LIST] [relays=LIST] [reach] [shielded] [later] [earlier]   its clock is so by 15 s
 //	AT route CONTACT LIST started|stalls           it has started the read, and promises letters in 50 ms or 5 s
-//	AT routes                                      four contacts name the peers 1 to 7
+//	AT routes [abridged]                           four contacts name the peers 1 to 7
 //	AT page LIST [empty] [doubt] [new] [mark] [more] [cut] [lags] [votes=LIST] [stale] [aged] [leads]
 //	AT busy LIST, AT declines LIST, AT forges LIST, AT wait
 //
@@ -127,7 +127,7 @@ func (p *player) play(line string, words []string) {
 	case "wait":
 	case "routes":
 		for _, contact := range peersIn("31,32,33,34") {
-			route := overlay.Route{From: contact, Peers: peersIn("1,2,3,4,5,6,7"), Began: noon}
+			route := overlay.Route{From: contact, Peers: peersIn("1,2,3,4,5,6,7"), Began: noon, Abridged: p.has("abridged")}
 			p.step(pageEvent{At: at, Route: &route})
 		}
 	case "route":

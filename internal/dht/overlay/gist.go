@@ -9,10 +9,11 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/net/transport"
 )
 
-// Gist is a hash of a route's members. A writer's other contacts only have to confirm the first one's, and
-// a writer has time to ask again if they do not. It is too long for a liar to find other peers that fit.
+// Gist is a hash of a route's members. A lookup's other contacts only have to confirm the first one's, if it has
+// time to ask again when they do not. It is too long for a liar to find other peers that fit.
 type Gist [12]byte
 
 func gistOf(peers []peerid.Peer) Gist {
@@ -26,7 +27,8 @@ func gistOf(peers []peerid.Peer) Gist {
 
 // confirmer decides which requests of a lookup ask only for a gist, and makes routes of those.
 type confirmer struct {
-	wanted            bool
+	// Of a lookup's first requests, so many are in full. The others are brief, up to paths.
+	inFull, paths     int32
 	requests, answers atomic.Int32
 	// promised counts the gists that have come and are not routes yet.
 	promised atomic.Int32
@@ -35,13 +37,25 @@ type confirmer struct {
 	first []peerid.Peer
 }
 
-// isBrief counts a request. The first is not, nor one that stands in for it or is to settle a dispute.
+// confirmerFor gives a search two answers in full, since it asks the holders on the first and one may be silent.
+func confirmerFor(opts RouteOptions, paths int) *confirmer {
+	c := &confirmer{heard: make(chan struct{})}
+	switch {
+	case opts.Abridged:
+		c.inFull, c.paths = 2, int32(paths)
+	case opts.Sparing && opts.Class == transport.Publish:
+		c.inFull, c.paths = 1, agreeingPaths
+	}
+	return c
+}
+
+// isBrief counts a request. The first are not, nor one that stands in for them or is to settle a dispute.
 func (c *confirmer) isBrief() bool {
 	requests, answers := c.requests.Add(1), c.answers.Load()
 	if answers > 0 {
-		return c.wanted && answers < agreeingPaths
+		return answers < min(c.paths, agreeingPaths)
 	}
-	return c.wanted && (requests > 1 && requests <= agreeingPaths || c.promised.Load() > 0)
+	return requests > c.inFull && requests <= c.paths || c.promised.Load() > 0
 }
 
 func (c *confirmer) hear(peers []peerid.Peer) {

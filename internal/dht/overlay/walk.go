@@ -58,6 +58,8 @@ type walk[T any] struct {
 	optional bool
 	// hurried prefers quick contacts. Only searches do, because everyone finds the same ones quick.
 	hurried bool
+	// oneOfMany does not, since the caller waits for the slowest anyway.
+	oneOfMany bool
 	// needed, once it is closed, raises want to that of a search.
 	needed <-chan struct{}
 	// doubt is how many answers are needed beyond the usual. It was oldDoubt at the last tick, and
@@ -97,7 +99,7 @@ func (w *walk[T]) run(ctx context.Context) {
 	for tries := 0; ; tries++ {
 		w.rt.mu.Lock()
 		if w.starts = w.from; len(w.from) == 0 {
-			w.starts = w.rt.candidates(w.pos, w.hurried)
+			w.starts = w.rt.candidates(w.pos, w.hurried && !w.oneOfMany)
 		}
 		w.rt.mu.Unlock()
 		if slices.ContainsFunc(w.starts, func(p peerid.Peer) bool { return !w.shuns(p) }) {
@@ -156,9 +158,7 @@ func (w *walk[T]) attempt(ctx context.Context) {
 					return
 				}
 			case urgent > 0 || ticks > quickHedges:
-				// A post waits for the slowest of some twenty lookups, so a second hedge must not fail too.
-				spare := w.hurried || w.class == transport.Publish && ticks == 2
-				w.hedge(ctx, max(urgent+btoi(spare), 1))
+				w.hedge(ctx, max(urgent+w.spares(ticks), 1))
 			}
 			w.oldDoubt = w.doubt
 			timer.Reset(backoff(pace, max(pace, maxHedge), slowing))
@@ -166,6 +166,15 @@ func (w *walk[T]) attempt(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// spares is how many more are asked in a hedge than are lacking. A post waits for the slowest of some twenty lookups,
+// and a page of lanes for that of up to 64, so their second hedge must not fail too.
+func (w *walk[T]) spares(hedge int) int {
+	if w.oneOfMany && hedge == 2 {
+		return agreeingPaths
+	}
+	return btoi(w.hurried || w.class == transport.Publish && hedge == 2)
 }
 
 // urgent is the number of answers that are lacking of those that must agree. The rest can wait.

@@ -21,7 +21,11 @@ func (c *Canvass[T]) AwaitsContacts() bool {
 	if len(routes) == 0 || !c.LookingUp() || slices.ContainsFunc(routes, func(r overlay.Route) bool { return r.Local }) {
 		return false
 	}
-	return !c.Due(routes[0].Began.Add(c.TimeToAnswer()))
+	wait := c.TimeToAnswer()
+	if routes[0].Abridged {
+		wait *= 2
+	}
+	return !c.Due(routes[0].Began.Add(wait))
 }
 
 // AskAside asks one holder for references, unless it has been asked, and returns it, or nil if too many have.
