@@ -97,12 +97,13 @@ func (p *progress) likelyFromLanes() int {
 func (s *source) isCostly() bool { return s.among > someLanes && !s.sampled }
 
 // awaitsRelays reports whether costly lanes are to wait. A crowd that comes at once has no relays when it first asks,
-// and would swamp the lanes from which the holders make its page. So a reader first asks for the first page once more.
+// and would swamp the lanes from which the holders make its page. So a reader first asks the contacts once more.
 func (p *progress) awaitsRelays(ctx context.Context, holdsSpare bool) bool {
 	if next := p.sources[0]; p.mayAskAgain && !p.awaitsHome() && next.isCostly() && (!next.spare || !holdsSpare) {
 		p.mayAskAgain = false
-		p.sources = slices.Insert(p.sources, 0, &source{shard: p.home, high: p.high, first: true})
-		p.routes = p.routesToFirstPage(ctx)
+		if routes, relayed := p.askForRelays(ctx); relayed {
+			p.routes, p.sources = routes, slices.Insert(p.sources, 0, &source{shard: p.home, high: p.high, first: true})
+		}
 	}
 	return p.mayAskAgain || p.relays && p.awaitsHome()
 }

@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +31,20 @@ func TestAReadOfManyLanesDoesNotHedgeAgainstItsOwnQueue(t *testing.T) {
 		sent := w.reader.Client().Endpoint.Stats().PacketsSent - before.PacketsSent
 		if sent > least*5/4 {
 			w.Errorf("%d packets were sent, where %d would do", sent, least)
+		}
+	})
+}
+
+func TestALoneReaderOfManyLanesReadsTheHomeOnce(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		var reads atomic.Int64
+		w.corrupt(w.replicas(wordShard())[:1], countReads(wordShard(), &reads))
+		saved := w.startSilentWord()
+		if found, partial := w.search(w.reader, word); partial || !slices.Equal(found, saved[:api.DefaultLimit]) {
+			w.Errorf("found %d posts, partial %t", len(found), partial)
+		}
+		if reads.Load() != 1 {
+			w.Errorf("a replica of the home was read %d times", reads.Load())
 		}
 	})
 }
