@@ -30,6 +30,9 @@ func (m *Meter) Note(from peerid.ID, now time.Duration, regulars, kept int) bool
 // Len is the number of requests that are kept.
 func (m *Meter) Len() int { return len(m.at) }
 
+// Last is the time of the latest request. There must have been one.
+func (m *Meter) Last() time.Duration { return m.at[len(m.at)-1] }
+
 // Rate returns the requests a second, going by the last n. It is 0 until there have been so many.
 func (m *Meter) Rate(n int, now time.Duration) float64 {
 	if len(m.at) < n {

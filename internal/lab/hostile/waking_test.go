@@ -1,11 +1,15 @@
 package hostile
 
 import (
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/hot/vote"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/wire"
@@ -35,4 +39,34 @@ func TestAFlaresFirstPageNeedsNoPoll(t *testing.T) {
 			w.Errorf("a root's page has %d votes", votes)
 		}
 	})
+}
+
+func TestAWakingRootAsksForVotesAtOnceUnlessItHasSeenAWriter(t *testing.T) {
+	for _, seen := range []bool{false, true} {
+		t.Run(fmt.Sprint(seen), func(t *testing.T) {
+			simulate(t, relayNetwork, func(w *world) {
+				var polled atomic.Bool
+				members := w.from(wordShard().Position())
+				w.corrupt(members[:1], []trick{on(wire.VoteMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+					polled.Store(true)
+					return c.honest()
+				})})
+				w.startSilentWord()
+				time.Sleep(due) // the root hears of the lanes
+				root, endpoint := members[len(members)-1], w.reader.Client().Endpoint
+				if seen {
+					note := wire.EncodeNote(wire.Errand{Write: posting.OrderAt(time.Now())})
+					must(overlay.LookupMethod.Call(w.ctx, endpoint, root.peer(), overlay.Lookup{Pos: wordShard().Home, Note: note}))
+				}
+				wire.RelayMethod.Tell(endpoint, root.peer(), wire.Request[wire.Read]{Body: wire.Read{
+					Shard: wordShard(), Filter: shard.Filter{Mode: shard.Query, Text: word}, High: shard.Top(), Limit: 1,
+					Role: wire.AsRelay,
+				}})
+				// The root's own sample would take a round trip more.
+				if time.Sleep(w.reader.Delay + 2*root.Delay + honestDelay); polled.Load() == seen {
+					w.Errorf("a holder has been asked for its vote: %t", polled.Load())
+				}
+			})
+		})
+	}
 }

@@ -78,6 +78,9 @@ func (f *feed) makesPage() bool {
 		return true // a poll costs as much upload as a read
 	}
 	last, lanes, inner := f.newest(), f.expectedLanes(), f.top == f.innerTop
+	if inner && len(lanes) > 0 && !last.isProven(f.Verifier.Now()) && !f.heat.isRecent(subject{home: f.home.Home}) {
+		f.rouseHolders()
+	}
 	// Lanes outlast a term's heat. While the holders' votes come, only they need read those.
 	if len(lanes) > 0 && (f.stalled || !last.isSigned()) || inner && last.turnsOver(hot.Tick, f.Verifier.Now()) {
 		page := f.search(last, lanes)

@@ -81,6 +81,14 @@ func (h *heat) peek(t subject) float64 {
 	return 0
 }
 
+// isRecent reports whether a topic has been looked up here so lately that a post of that time would not be due.
+func (h *heat) isRecent(t subject) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s, ok := h.topics.Peek(t)
+	return ok && time.Since(h.epoch)-s.Last() < hot.NotYetDue
+}
+
 func (s *sightings) rate(now time.Duration) float64 {
 	// The short estimate catches a flare, and is halved because it is noisy.
 	return max(s.Rate(max(s.Len(), minSightings), now), s.Rate(minSightings, now)/2)
