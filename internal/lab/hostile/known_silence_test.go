@@ -48,19 +48,16 @@ func (w *world) lackOfFirstPages(readers []*device, saved []string) error {
 
 // Contacts believe in a crowd for longer the more of them there are, and it takes this many for that to outlast the
 // relays' pages. Far holders stand in for the first contacts that slow a vote in a large network.
-func TestKnownBugReadersGiveUpOnRelaysThatHaveGoneCold(t *testing.T) {
-	knownbug.InOneOf(t, 4, func(t *testing.T) (bug error) {
-		simulate(t, 7*relayNetwork, func(w *world) {
-			crowd, first := w.addCrowd(35), w.addCrowd(firstReaders)
-			for _, d := range w.holdersOf(wordShard()) {
-				d.Delay = 4 * honestDelay
-			}
-			saved := w.startSilentWord()
-			paced(len(crowd), 50*time.Millisecond, func(i int) { w.pages(crowd[i], word, 1) })
-			time.Sleep(31 * time.Second)
-			bug = w.lackOfFirstPages(first, saved)
-		})
-		return bug
+func TestReadersWaitForRelaysThatHaveGoneCold(t *testing.T) {
+	simulate(t, 7*relayNetwork, func(w *world) {
+		crowd, first := w.addCrowd(35), w.addCrowd(firstReaders)
+		for _, d := range w.holdersOf(wordShard()) {
+			d.Delay = 4 * honestDelay
+		}
+		saved := w.startSilentWord()
+		paced(len(crowd), 50*time.Millisecond, func(i int) { w.pages(crowd[i], word, 1) })
+		time.Sleep(31 * time.Second)
+		w.check(w.lackOfFirstPages(first, saved))
 	})
 }
 

@@ -28,7 +28,7 @@ Both are expected failures in `internal/lab/hostile`, with 64 lanes and 15 reade
 
 | Test | Lack a post, seeds 1 and 2 | What stands in for size |
 |---|--:|---|
-| `TestKnownBugReadersGiveUpOnRelaysThatHaveGoneCold`: 280 members, 35 searches, 31 s of silence | 15, 11 | The holders are far away. With usual links all 15 answers are whole. |
+| `TestReadersWaitForRelaysThatHaveGoneCold`: 280 members, 35 searches, 31 s of silence | 15, 11 | The holders are far away. With usual links all 15 answers are whole. |
 | `TestKnownBugDifferentQueriesAtOnceSwampSilentLanes`: 160 members, 90 other queries at once | 13, 14 | Members hold about two lanes each, so they are busier than in the storm. |
 
 The second shows that reading the lanes is no safe way out. It has not been shown to fail for the fifth reader's reason, and 600 members with 48 lanes did not fail.
