@@ -95,9 +95,13 @@ func TestInventedLanesThatAreEmptyFlagNoSearch(t *testing.T) {
 	simulate(t, 12, func(w *world) { w.check(w.searchBesideInventedLanes(false)) })
 }
 
-// Any author can store a tombstone in any shard, and one record makes the reader follow all of a page's claims.
+// The word has had as many lanes, so the inventor has a countersignature, and any record bears all of its claims out.
 func TestKnownBugOneTombstoneLetsAnInventorFlagAWord(t *testing.T) {
-	simulate(t, 12, func(w *world) { knownbug.Always(w.T, func() error { return w.searchBesideInventedLanes(true) }) })
+	simulate(t, 12, func(w *world) {
+		past := shard.Lanes(posting.OrderAt(time.Now().Add(-100*time.Hour)), shard.MaxWidth)
+		w.plantOnHolders(shard.Entry{Shard: wordShard(), Handover: past})
+		knownbug.Always(w.T, func() error { return w.searchBesideInventedLanes(true) })
+	})
 }
 
 // searchOldFlare gives the word 256 lanes for some ranges of 67 s, as an earlier release did, and fills the last.
