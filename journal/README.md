@@ -94,6 +94,7 @@ Also: [mark-by-inode](decisions/mark-by-inode.md), [failing-a-stop](decisions/fa
 - [false-routes](decisions/false-routes.md): a post that was saved on five strangers.
 - [serving](decisions/serving.md): replicas that will not serve.
 - [seals](decisions/seals.md): why three replicas sign a hand-over.
+- [countersignatures](decisions/countersignatures.md): how a reader tells an inventor from an honest holder beside four liars.
 - [hostile-voters](decisions/hostile-voters.md): why ranges among liars stopped saving, and the votes that count now.
 - [mixes-of-liars](decisions/mixes-of-liars.md): what different liars achieve together.
 

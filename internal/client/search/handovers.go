@@ -9,6 +9,8 @@ import (
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/lease"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
@@ -17,16 +19,47 @@ import (
 // and leaves one that five pages lack. Any other is a claim: one honest holder beside four liars looks like one
 // inventor beside four honest holders. But children with no record can be left, whoever is right, so the reader
 // looks there. It tries a few of a page's claims for all of them, since an inventor can make hundreds.
+//
+// A true claim is seconded, by another page or by the countersignature that an honest holder keeps. It is tried in all
+// of its lanes, and any record bears it out. Any other is tried in its first child, in case that signature is lacking,
+// and it takes a post: a child stores those only if its parent leads there, but anybody's tombstones.
+
+// trial is a look into the children of a claim.
+type trial struct {
+	shard.Handover
+	seconded bool
+}
+
+// evidence is what a trial has found.
+type evidence int
+
+const (
+	noRecord evidence = iota
+	onlyShadows
+	somePost
+)
+
+func (t trial) children(parent shard.Shard) []shard.Shard {
+	all := parent.Children(t.Handover)
+	if t.seconded {
+		return all
+	}
+	return all[:1]
+}
 
 // handoversOf returns the hand-overs to follow, and the claims that have yet to be tried.
-func (g *gather) handoversOf(pages []rankedPage, floor posting.ID, enough standard) (follow, untried []shard.Handover) {
-	claimed := map[shard.Handover]bool{}
-	for h, n := range g.handoversShown(pages, floor) {
+// Only the given pages can deny one. Any that was heard can show it, since liars can deny a holder its lease.
+func (g *gather) handoversOf(pages []rankedPage, floor posting.ID, enough standard) (
+	follow []shard.Handover, untried []trial,
+) {
+	heard := g.Answers()
+	claimed, shown := map[shard.Handover]bool{}, g.handoversShown(heard, floor)
+	for h, n := range shown {
 		lacking := without(pages, func(p rankedPage) bool {
 			return g.read.Shard.OrderOf(p.Body.Floor) > h.Range.Last() || slices.Contains(p.Body.Handovers, h)
 		})
 		mayBeHidden := len(lacking) == ring.Confirming && g.NeedsToConfirm() == ring.Confirming
-		switch denied := n < len(pages) && enough(lacking, len(pages)); {
+		switch denied := len(lacking) > 0 && enough(lacking, len(pages)); {
 		case denied && !mayBeHidden:
 		case n >= g.Needs():
 			follow = append(follow, h)
@@ -35,7 +68,7 @@ func (g *gather) handoversOf(pages []rankedPage, floor posting.ID, enough standa
 		}
 	}
 	believed, now := map[shard.Handover]bool{}, posting.OrderAt(g.networkNow())
-	for _, p := range pages {
+	for _, p := range heard {
 		// A range that has yet to begin holds no due post.
 		claims := without(p.Body.Handovers, func(h shard.Handover) bool {
 			return !claimed[h] || h.Lanes() > 0 && h.Range.Start > now
@@ -43,16 +76,39 @@ func (g *gather) handoversOf(pages []rankedPage, floor posting.ID, enough standa
 		if len(claims) == 0 {
 			continue
 		}
-		tried := worthTrying(claims)
-		if !slices.ContainsFunc(tried, func(h shard.Handover) bool { return g.hasRecords[h] }) {
-			untried = append(untried, slices.DeleteFunc(tried, g.isTried)...)
-			continue
-		}
-		for _, h := range claims {
+		borneOut, open := g.judge(p, claims, shown)
+		for _, h := range borneOut {
 			believed[h] = true
 		}
+		untried = append(untried, open...)
 	}
 	return slices.AppendSeq(follow, maps.Keys(believed)), untried
+}
+
+// judge returns those of a page's claims that are borne out, and the trials that must end before it is settled.
+func (g *gather) judge(p pageAnswer, claims []shard.Handover, shown map[shard.Handover]int) (
+	borneOut []shard.Handover, open []trial,
+) {
+	seconded := g.lanesSeconded(p)
+	for _, h := range worthTrying(claims) {
+		t := trial{h, shown[h] > 1 || h.Lanes() <= seconded}
+		switch found, ended := g.tried[t]; {
+		case found == somePost, t.seconded && (found == onlyShadows || g.pool.hasWidth(h)):
+			return claims, nil
+		case !ended:
+			open = append(open, t)
+		case found == onlyShadows && h.Lanes() <= 1: // the page may list what those have deleted
+			borneOut = append(borneOut, h)
+		}
+	}
+	return borneOut, open
+}
+
+// hasWidth reports whether a scan reads those lanes anyway.
+func (p *pool) hasWidth(h shard.Handover) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Contains(p.widths, h)
 }
 
 // worthTrying returns the widest of the two oldest ranges, and of the newest. Of two true ones in a row, one has
@@ -66,37 +122,52 @@ func worthTrying(claims []shard.Handover) []shard.Handover {
 
 func byEnd(a, b shard.Handover) int { return cmp.Compare(a.Range.Last(), b.Range.Last()) }
 
-func (g *gather) isTried(claim shard.Handover) bool {
-	_, tried := g.hasRecords[claim]
-	return tried
+// lanesSeconded returns the most lanes that another holder has signed to a page's sender, and -1 if none has signed.
+func (g *gather) lanesSeconded(p pageAnswer) int {
+	v, verifier := p.Body.Countersignature, g.pool.verifier
+	if v == nil || v.By.Signer == p.From {
+		return -1
+	}
+	namesSigner := func(r overlay.Route) bool { return lease.Set(r.Peers).Has(v.By.Signer) }
+	if !slices.ContainsFunc(g.Routes(), namesSigner) ||
+		!verifier.Signature(v.By.Signer[:], g.read.Shard.SealMessage(verifier.Network, v.Handover), v.By.Signature[:]) {
+		return -1
+	}
+	return v.Handover.Lanes()
 }
 
 // tryClaims looks into the children of those that a read is waiting for, unless it has begun to.
 // A few lanes are worth that from the fourth page on, and many only once no further page is likely to settle it.
-func (s *scan) tryClaims(g *gather, driver *quorum.Driver[wire.Page], begun map[shard.Handover]bool) {
-	for _, claim := range g.untried {
-		isEarly := claim.Lanes() > fewLanes || len(g.Answers()) < ring.Confirming
-		if begun[claim] || isEarly && !g.Late() && g.Waiting() {
+func (s *scan) tryClaims(g *gather, driver *quorum.Driver[wire.Page], begun map[trial]bool) {
+	for _, t := range g.untried {
+		children := t.children(g.read.Shard)
+		isEarly := len(children) > fewLanes || len(g.Answers()) < ring.Confirming
+		if begun[t] || isEarly && !g.Late() && g.Waiting() {
 			continue
 		}
-		begun[claim] = true
+		begun[t] = true
 		driver.Meanwhile(func(ctx context.Context) func() {
-			found, sure := s.hasAnyRecord(ctx, g.read.Shard.Children(claim))
-			return func() { g.hasRecords[claim] = found || !sure }
+			found := s.lookInto(ctx, children)
+			return func() { g.tried[t] = found }
 		})
 	}
 }
 
-// hasAnyRecord reports whether some shards or their children have one, and if not, whether they have all said so.
-func (s *scan) hasAnyRecord(ctx context.Context, in []shard.Shard) (found, sure bool) {
+// lookInto takes shards that cannot be read to have a post.
+func (s *scan) lookInto(ctx context.Context, in []shard.Shard) evidence {
 	look := s.scanOfAll(in[0], shard.Top(), 1)
-	look.ration = s.ration
-	c := look.coverFrom(context.WithValue(ctx, subscriptionsKey{}, nil), posting.ID{}, shard.Top(), in...)
-	return len(look.pool.versions(posting.ID{}, func(version) bool { return true })) > 0, c.finished
+	look.ration, look.proofs = s.ration, false // no pile of tombstones hides the post, and contacts may start the reads
+	switch c := look.coverFrom(context.WithValue(ctx, subscriptionsKey{}, nil), posting.ID{}, shard.Top(), in...); {
+	case !c.finished || len(look.pool.results(posting.ID{})) > 0:
+		return somePost
+	case c.listed || len(c.unmarked) > 0:
+		return onlyShadows
+	}
+	return noRecord
 }
 
 // handoversShown counts the pages that show each hand-over of the range from a floor upwards.
-func (g *gather) handoversShown(pages []rankedPage, floor posting.ID) map[shard.Handover]int {
+func (g *gather) handoversShown(pages []pageAnswer, floor posting.ID) map[shard.Handover]int {
 	shown, orderOf := map[shard.Handover]int{}, g.read.Shard.OrderOf
 	for _, p := range pages {
 		onPage := map[shard.Handover]bool{}

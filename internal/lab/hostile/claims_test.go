@@ -95,6 +95,11 @@ func TestInventedLanesThatAreEmptyFlagNoSearch(t *testing.T) {
 	simulate(t, 12, func(w *world) { w.check(w.searchBesideInventedLanes(false)) })
 }
 
+// Any author can store a tombstone in any shard.
+func TestOneTombstoneLetsNoInventorFlagAWordWithoutLanes(t *testing.T) {
+	simulate(t, 12, func(w *world) { w.check(w.searchBesideInventedLanes(true)) })
+}
+
 // The word has had as many lanes, so the inventor has a countersignature, and any record bears all of its claims out.
 func TestKnownBugOneTombstoneLetsAnInventorFlagAWord(t *testing.T) {
 	simulate(t, 12, func(w *world) {

@@ -19,7 +19,9 @@ type handoverKeeper struct {
 	r      *Replica
 	limits shard.Limits
 
-	flaring, tending, draining, undoing *agenda
+	flaring, tending, draining, undoing, countersigning *agenda
+
+	countersignatures countersignatures
 
 	moved movedRecords
 	sites *memo[ring.Position, site]
@@ -46,6 +48,7 @@ func newHandoverKeeper(r *Replica) *handoverKeeper {
 	limits := shard.LimitsOf(r.Rules.SmallShards)
 	return &handoverKeeper{
 		r: r, limits: limits, sites: newSites(), undoing: newAgenda(),
+		countersigning: newAgenda(), countersignatures: countersignatures{widest: map[shard.Shard]shard.Entry{}},
 		heat:    newMemo[ring.Position](maxWarmHomes, func() *handover.Heat { return &handover.Heat{Limits: limits} }),
 		intake:  newMemo[shard.Shard](maxWarmHomes, func() *handover.Arrivals { return &handover.Arrivals{} }),
 		flaring: newAgenda(), tending: newAgenda(), draining: newAgenda(), links: links,
@@ -62,6 +65,7 @@ func (k *handoverKeeper) start() {
 	k.r.workers.Go(func() { k.tending.run(k.r.ctx, k.tend) })
 	k.r.workers.Go(func() { k.draining.run(k.r.ctx, k.drain) })
 	k.r.workers.Go(func() { k.undoing.run(k.r.ctx, k.undoFalseHandovers) })
+	k.r.workers.Go(func() { k.countersigning.run(k.r.ctx, k.renewCountersignatures) })
 	k.r.workers.Go(k.inquireAsNeeded)
 }
 
@@ -73,5 +77,6 @@ func (k *handoverKeeper) noteHeld(s shard.Shard, h shard.Handover) {
 	if h.Width > 0 {
 		k.noteLanes(s, h)
 	}
+	k.wantCountersigned(s, h)
 	k.tending.add(s, 0)
 }

@@ -46,14 +46,16 @@ func (r *Replica) sweepRegularly() {
 	}
 }
 
-// surveyStore rebuilds what is kept only in memory: the sample of terms, and the watch on lanes.
+// surveyStore rebuilds what is kept only in memory: the sample of terms, the watch on lanes, and countersignatures.
 func (r *Replica) surveyStore() {
 	stride, seen := r.Store.Count(store.Postings)/sampleSize+1, 0
-	_ = r.Store.View(func(tx store.Reader) error { // both only save time
+	_ = r.Store.View(func(tx store.Reader) error { // a store that cannot be read serves no page either
 		tx.Ascend(store.Postings, nil, nil, func(k, v []byte) bool {
 			at, id := shard.SplitKey(k)
-			if h, ok := shard.HandoverOf(id); ok && h.Width > 0 {
-				r.handovers.tending.add(shard.Shard{Home: at}, lease.Term)
+			if h, ok := shard.HandoverOf(id); ok {
+				if r.handovers.wantCountersigned(shard.Value(v).Shard(at), h); h.Width > 0 {
+					r.handovers.tending.add(shard.Shard{Home: at}, lease.Term)
+				}
 			}
 			if seen++; seen%stride == 0 {
 				if e, err := shard.Decode(k, v); err == nil && e.PostTerms() != nil {

@@ -23,7 +23,7 @@ The rule before that waited for a fifth page, and then followed what two pages s
 - Following a hand-over on one page's word (b1fab174). The storm's inventors are among the holders of 6% of its shards, and whenever only four others had answered, their readers spent two more round trips in empty children. In one seed they were 6 of the 30 slowest searches.
 - Discrediting a page that lacks posts which the others list was only reasoned. Four liars can list a post that they have just signed.
 
-**Not tried.** Seals in pages. They take 288 bytes each, and their signers leave in time, so a reader could not tell an old seal from an inventor's spare keys.
+**Not tried.** Seals in pages. They take 288 bytes each, and their signers leave in time, so a reader could not tell an old seal from an inventor's spare keys. [Countersignatures](../../decisions/countersignatures.md) came later.
 
 **Left.** Five liars, which are among the holders of six shards in a million if 5% of the members are hostile. To look behind what five deny would cost a round in every shard that has one inventor.
 
