@@ -20,7 +20,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func TestAContactLeavesTicketsToOthersBeforeItHasToRefusePages(t *testing.T) {
+func TestAContactLeavesTicketsToOthersBeforeItIsShortOfUpload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := simnet.New(1)
 		start := func() (*transport.Endpoint, peerid.Peer) {
@@ -42,12 +42,12 @@ func TestAContactLeavesTicketsToOthersBeforeItHasToRefusePages(t *testing.T) {
 		if !must(lookup.Call(t.Context(), reader, at, 1)) {
 			t.Fatal("an idle contact left the ticket")
 		}
-		for !contact.ShortOfUpload() {
+		for box := transport.Box(2); must(lookup.Call(t.Context(), reader, at, box)); box++ {
 			other, _ := start()
 			must(page.Call(t.Context(), other, at, 0))
-		}
-		if must(lookup.Call(t.Context(), reader, at, 2)) {
-			t.Error("a contact that is short of upload took the ticket")
+			if contact.ShortOfUpload() {
+				t.Fatal("the contact took tickets until it was short of upload")
+			}
 		}
 	})
 }

@@ -64,7 +64,7 @@ func (r *Relay) servePage(ctx context.Context, from peerid.Peer, read *wire.Read
 	if !ok {
 		return reply, errNotRelayed
 	}
-	if r.isNeededForLane(key.home) || r.yieldsToUsual(key) {
+	if r.isNeededForLane(key.home) || read.High == shard.Top() && r.isNeededAsHolder(key) || r.yieldsToUsual(key) {
 		return reply, transport.ErrBusy
 	}
 	t, err := r.topicFor(key)
@@ -94,6 +94,12 @@ func (r *Relay) servePage(ctx context.Context, from peerid.Peer, read *wire.Read
 // a lane that turns posts away leaves the whole tree without the new ones by which its pages prove themselves.
 func (r *Relay) isNeededForLane(home shard.Shard) bool {
 	return r.Endpoint.Pressed(upload.Storing) && r.Notices.HoldsLane(home.Home)
+}
+
+// isNeededAsHolder reports whether this peer leaves a topic to the other relays, for the sake of any term's shards.
+// Readers and children ask two at once. A root's place cannot be taken.
+func (r *Relay) isNeededAsHolder(key relayKey) bool {
+	return r.Endpoint.IsBusyHolder() && !r.placeFor(key).root
 }
 
 // yieldsToUsual counts a request, and reports whether it is for a long page and would take upload that the query's
