@@ -62,9 +62,10 @@ func (p *progress) expect() {
 		return
 	}
 	p.pool.noteWidths(lanes)
+	known := slices.Clone(p.sources)
 	p.follow(p.home, p.high, lanes, now)
 	for _, src := range p.sources {
-		src.expected = src.shard.IsLane()
+		src.expected = src.expected || !slices.Contains(known, src)
 	}
 }
 
