@@ -26,22 +26,27 @@ type hints struct {
 	// leader is the term whose shards are being read many at a time, and pace the span of orders between its postings.
 	leader ring.Position
 	pace   float64
+	// told, if set, is the channel that next has given out.
+	told chan struct{}
 }
 
 type termHints struct {
-	// lanes are on one contact's word, and told is closed when they are set.
+	// lanes are on one contact's word.
 	lanes []shard.Handover
-	told  chan struct{}
 	// outlines are from different contacts, and witnessed is closed when they are enough.
 	outlines  []hot.Outline
 	witnessed chan struct{}
 	local     bool
 	// swamped says that a contact has counted more readers than the home can bear.
 	swamped bool
-	// relayed says that the query has relays, and relays are those that served the page before this one.
-	relayed bool
-	relays  []peerid.Peer
+	// warm counts the contacts that say that the query has relays, and cold the others.
+	warm, cold int
+	// relays are those that served the page before this one.
+	relays []peerid.Peer
 }
+
+// isRelayed reports whether the read of the home is left to relays. Contacts differ about a query at the threshold.
+func (t termHints) isRelayed() bool { return t.warm > 0 && t.cold < max(witnesses, t.warm) }
 
 // of needs h.mu.
 func (h *hints) of(home ring.Position) *termHints {
@@ -49,7 +54,7 @@ func (h *hints) of(home ring.Position) *termHints {
 		h.terms = map[ring.Position]*termHints{}
 	}
 	if h.terms[home] == nil {
-		h.terms[home] = &termHints{told: make(chan struct{}), witnessed: make(chan struct{})}
+		h.terms[home] = &termHints{witnessed: make(chan struct{})}
 	}
 	return h.terms[home]
 }
@@ -60,14 +65,11 @@ func (h *hints) note(home ring.Position, route overlay.Route, asked time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	t := h.of(home)
-	t.relayed = t.relayed || advice.Relayed()
-	if len(advice.Lanes) == 0 && advice.Outline == nil {
-		return
-	}
+	before := *t
+	t.warm, t.cold = t.warm+btoi(advice.Relayed()), t.cold+btoi(!advice.Relayed())
 	t.swamped = t.swamped || advice.Outline != nil && advice.Crowd >= hot.SwampedAbove
-	if !t.relayed && t.lanes == nil && len(advice.Lanes) > 0 {
+	if !t.isRelayed() && t.lanes == nil && len(advice.Lanes) > 0 {
 		t.lanes = advice.Lanes
-		close(t.told)
 	}
 	if advice.Outline != nil && !t.local && len(t.outlines) < hot.Paths {
 		t.outlines, t.local = append(t.outlines, hot.OutlineOf(*advice.Outline, advice.Lanes, asked)), route.Local && len(t.outlines) == 0
@@ -75,6 +77,21 @@ func (h *hints) note(home ring.Position, route overlay.Route, asked time.Time) {
 			close(t.witnessed)
 		}
 	}
+	isNews := len(t.lanes) > len(before.lanes) || len(t.outlines) > len(before.outlines)
+	if h.told != nil && (isNews || t.isRelayed() != before.isRelayed()) {
+		close(h.told)
+		h.told = nil
+	}
+}
+
+// next returns a channel that is closed when a contact next says something that a scan may act on.
+func (h *hints) next() <-chan struct{} {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.told == nil {
+		h.told = make(chan struct{})
+	}
+	return h.told
 }
 
 // get returns a copy of what is known about a term.

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -42,7 +43,8 @@ func (s *scan) samplingFor(high posting.ID) sampling {
 	case s.relaying:
 		return sampling{s.lanesAtOnce, uint64(now.UnixNano()/int64(hot.Tick)) * fewLanes}
 	}
-	return sampling{fewLanes << min(max(len(s.pool.matcher.Terms())-1, 0), 4), uint64(now.UnixMicro())}
+	s.draw = cmp.Or(s.draw, uint64(now.UnixMicro()))
+	return sampling{fewLanes << min(max(len(s.pool.matcher.Terms())-1, 0), 4), s.draw}
 }
 
 // expect adds the lanes at the top of the scan before the home has shown them, on the word of the map or of one
@@ -71,7 +73,7 @@ func (p *progress) expect() {
 
 // takesGuess reports whether lanes are read before any contact has answered. A crowd that has relays would swamp them.
 func (s *scan) takesGuess() bool {
-	hasRelays := s.hints.get(s.home.Home).relayed || s.relays && s.Rumours.Reach(s.query(), time.Now()) > 0
+	hasRelays := s.hints.get(s.home.Home).isRelayed() || s.relays && s.Rumours.Reach(s.query(), time.Now()) > 0
 	return len(s.given) == 0 && !hasRelays
 }
 
