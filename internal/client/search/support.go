@@ -76,6 +76,37 @@ func (g *gather) answersFor(r *posting.Record, pages int) bool {
 	return isMarked || slices.Contains(g.received, refOf(r))
 }
 
+// outvoted returns the references to posts that so many sure pages mark and do not list that one of those is honest.
+// The liar who lists one is then not asked for it, nor the others for its tombstone, which would take two round trips.
+func (g *gather) outvoted(answers []pageAnswer) (refs []wire.Ref) {
+	sure := without(answers, func(a pageAnswer) bool { return a.Body.Partial })
+	if len(sure) <= ring.Confirming || g.read.Shard.Content() != shard.Posts {
+		return nil
+	}
+	tombstones := g.pool.versions(g.read.Low, func(v version) bool { return v.Kind == posting.Tombstone })
+	markedBy := map[wire.Mark][]int{}
+	for i, a := range sure {
+		marks := slices.Clone(a.Body.Marks)
+		for _, r := range tombstones {
+			if slices.Contains(a.Body.Listed, refOf(r)) {
+				marks = append(marks, wire.MarkOf(r.ID))
+			}
+		}
+		for _, mark := range slices.Compact(slices.Sorted(slices.Values(marks))) {
+			markedBy[mark] = append(markedBy[mark], i)
+		}
+	}
+	for _, a := range answers {
+		for _, ref := range a.Body.Refs {
+			lacks := func(i int) bool { return !slices.Contains(sure[i].Body.Listed, ref) }
+			if quorum.Count(markedBy[ref.Mark()], lacks) > ring.Confirming {
+				refs = append(refs, ref)
+			}
+		}
+	}
+	return refs
+}
+
 // weighTestimony ends a coverage above the first result that may be deleted, or doubts it if that leaves no full page.
 func (s *scan) weighTestimony(c *coverage) {
 	results := s.pool.results(c.floor)

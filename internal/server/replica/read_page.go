@@ -156,11 +156,12 @@ func (m *pageMaker) addShadow(id posting.ID, record []byte) {
 	if m.shaded = append(m.shaded, id); len(m.shadows) < wire.FewShadows {
 		m.shadows = append(m.shadows, record)
 	}
-	if len(m.shaded) == wire.FewMarks {
-		m.Unmarked.End = m.shaded[0].Order() + 1
-		if m.read.Shard.IsLane() { // a rival may have the posts among these tombstones
-			m.Unmarked.End = id.Order() + 1
-		}
+	most, end := wire.FewMarks, m.shaded[0]
+	if m.read.Shard.IsLane() { // a rival may have the posts among these tombstones
+		most, end = wire.LaneMarks, id
+	}
+	if len(m.shaded) == most {
+		m.Unmarked.End = end.Order() + 1
 		ascend(m.tx, m.span.At, m.span.Low, id, func(lowest posting.ID, _ shard.Value) bool {
 			m.Unmarked.Start = lowest.Order()
 			m.handed = handovers(m.tx, m.read.Shard, m.read.Shard.OrderOf(lowest), m.read.Shard.OrderOf(id))
