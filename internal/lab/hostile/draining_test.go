@@ -108,7 +108,7 @@ func TestAPostThatItsLaneLacksIsFlaggedIfOneHolderOfTheHomeListsIt(t *testing.T)
 func TestTombstonesInARivalLanePutNoNewerPostInDoubt(t *testing.T) {
 	withAPostInALane(t, func(w *world, post *posting.Record, _, rival shard.Shard) {
 		signer := posting.Signer{Network: w.rules.ID(), Secret: w.writer.Key}
-		for i := range 2 * wire.FewMarks {
+		for i := range 2 * wire.LaneMarks {
 			deleted := must(signer.Post(post.ID.Time().Add(time.Duration(3-2*i)*time.Microsecond), word))
 			w.plant(w.holdersOf(rival), shard.Entry{Shard: rival, Record: must(signer.Tombstone(deleted.ID))})
 		}
