@@ -71,7 +71,7 @@ func (h *hints) note(home ring.Position, route overlay.Route, asked time.Time) {
 	if !t.isRelayed() && t.lanes == nil && len(advice.Lanes) > 0 {
 		t.lanes = advice.Lanes
 	}
-	if advice.Outline != nil && !t.local && len(t.outlines) < hot.Paths {
+	if advice.Outline != nil && !t.local && len(t.outlines) < overlay.RoutePeers {
 		t.outlines, t.local = append(t.outlines, hot.OutlineOf(*advice.Outline, advice.Lanes, asked)), route.Local && len(t.outlines) == 0
 		if t.local || len(t.outlines) == ring.Confirming {
 			close(t.witnessed)

@@ -148,6 +148,7 @@ func (r *Relay) fetchOutline(key outlineKey) (o hot.Outline, ok bool) {
 	defer round.Close()
 	round.AllSeven = routes != nil
 	var hedgeAt, settleAt time.Time
+	overruled := false
 	for more := keepersAsked; ; {
 		if !time.Now().Before(hedgeAt) || !round.Waiting() {
 			for ; more > 0 && len(spare) > 0; more, spare = more-1, spare[1:] {
@@ -170,10 +171,21 @@ func (r *Relay) fetchOutline(key outlineKey) (o hot.Outline, ok bool) {
 			settleAt = time.Now().Add(stragglerTime)
 			round.WakeAt(settleAt)
 		}
-		differs := func(one hot.Outline) bool { return one.Since != all[0].Since || len(one.Lanes) != len(all[0].Lanes) }
-		settled := len(all) >= ring.Replicas && !slices.ContainsFunc(all, differs)
-		if ok && (settled || !round.Waiting() || !time.Now().Before(settleAt)) {
+		// One liar among five can give a new term a past, and it takes a sixth to outvote it.
+		isYounger := func(one hot.Outline) bool { return one.Since > o.Since }
+		if ok && !overruled && len(spare) > 0 && quorum.Count(all, isYounger) == len(all)-1 {
+			overruled, hedgeAt = true, time.Now()
+			continue
+		}
+		if ok && (fiveAgree(all) || !round.Waiting() || !time.Now().Before(settleAt)) {
 			return o, true
 		}
 	}
+}
+
+func fiveAgree(all []hot.Outline) bool {
+	return slices.ContainsFunc(all, func(one hot.Outline) bool {
+		agrees := func(other hot.Outline) bool { return other.Since == one.Since && len(other.Lanes) == len(one.Lanes) }
+		return quorum.Count(all, agrees) >= ring.Replicas
+	})
 }
