@@ -36,7 +36,7 @@ var update = flag.Bool("update", false, "rewrite the indented lines of the trans
 //	AT route CONTACT LIST started|stalls           it has started the read, and promises letters in 50 ms or 5 s
 //	AT routes [abridged]                           four contacts name the peers 1 to 7
 //	AT page LIST [empty] [doubt] [new] [mark] [more] [cut] [lags] [votes=LIST] [stale] [aged] [leads]
-//	AT busy LIST, AT declines LIST, AT forges LIST, AT wait
+//	AT busy LIST, AT declines LIST [lapsing], AT forges LIST, AT wait
 //
 // A read with the word marked is of a shard that has marked a post, which another has given, and by=N names the holder.
 // A page has what was asked for. One with more refers to a post that no other has, and one that is cut ends where it begins.
@@ -183,6 +183,7 @@ func (p *player) result(verb string, from peerid.Peer) *quorum.Result[wire.Page]
 	result := &quorum.Result[wire.Page]{To: to, Reply: wire.Reply[wire.Page]{Serving: verb == "page"}}
 	result.Err = map[string]error{"busy": transport.ErrBusy, "forges": errNoMatch}[verb]
 	if verb != "page" {
+		result.Reply.Body.Partial = p.has("lapsing")
 		return result
 	}
 	page, posts := &result.Reply.Body, oldPosts[:p.g.read.Limit]
@@ -255,7 +256,7 @@ func (p *player) step(e pageEvent) {
 	for _, to := range actions.Calls {
 		p.asked[to.ID] = to
 		call := []string{"", "relay "}[to.Role] + fmt.Sprint(numberOf(to.ID))
-		call += strings.Repeat(" for records", btoi(to.Records))
+		call += strings.Repeat(" for records", btoi(to.Records)) + strings.Repeat(" insistently", btoi(to.Insists))
 		if to.After > 0 {
 			call += fmt.Sprint(" in ", to.After.Milliseconds())
 		}

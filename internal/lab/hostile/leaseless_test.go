@@ -11,7 +11,8 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/lease"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
+	"github.com/murmur-search/murmur/internal/hot/vote"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
@@ -46,17 +47,47 @@ func TestFourLiarsWhoDenyALeaseHideNoHandover(t *testing.T) {
 	}
 }
 
-// A holder whose lease has only just lapsed sends no page at all.
-func TestKnownBugFourLiarsHideAPostWhileLeasesLapse(t *testing.T) {
-	simulate(t, 40, func(w *world) {
-		post := must(w.signerOf(w.writer).Post(time.Now().Add(-time.Hour), word))
-		w.plantOnHolders(shard.Entry{Shard: wordShard(), Record: post})
-		w.denyLeases(emptyPages())
-		knownbug.Always(w.T, func() (err error) {
-			for began := time.Now(); err == nil && time.Since(began) < 2*lease.Term; time.Sleep(time.Second / 4) {
-				err = w.silentlyWrong([]string{post.ID.String()})
-			}
-			return err
+// A holder whose lease has only just lapsed declines to send a page.
+func TestFourLiarsHideNoPostWhileLeasesLapse(t *testing.T) {
+	for _, name := range []string{"hide", "resurrect"} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 40, func(w *world) {
+				signer := w.signerOf(w.writer)
+				post := must(signer.Post(time.Now().Add(-time.Hour), word))
+				deleted := must(signer.Post(time.Now().Add(-2*time.Hour), word))
+				w.plantIn(wordShard(), post, must(signer.Tombstone(deleted.ID)))
+				if name == "hide" {
+					w.denyLeases(emptyPages())
+				} else {
+					w.denyLeases(onPagesOf(wordShard(), func(page *wire.Page) {
+						page.Records, page.Refs, page.Marks = [][]byte{post.Raw, deleted.Raw}, nil, nil
+					}))
+				}
+				for began := time.Now(); time.Since(began) < 2*lease.Term; time.Sleep(time.Second / 4) {
+					w.check(w.silentlyWrong([]string{post.ID.String()}))
+				}
+			})
 		})
+	}
+}
+
+func TestFourHoldersAndARelayHideNoHotPostWhileLeasesLapse(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		members, crowd := w.from(wordShard().Position()), w.addCrowd(crowdSize)
+		liars := slices.Concat(members[:ring.Confirming], members[overlay.RoutePeers:][:vote.Most-ring.Confirming])
+		post := must(w.signerOf(w.writer).Post(time.Now().Add(-time.Hour), word))
+		w.plantIn(wordShard(), post)
+		w.corrupt(liars, voteForNothing(liars, new(atomic.Int64)))
+		w.slowDown(members[ring.Confirming:overlay.RoutePeers]) // so that they are in time for every reader
+		w.denyLeases(nil)
+		var wrong atomic.Int64
+		throng(crowd, lease.Term+3*time.Second, func(by *device) {
+			if found, partial := w.pages(by, word, 1); !partial && len(found) != 1 {
+				wrong.Add(1)
+			}
+		})
+		if wrong.Load() > 0 {
+			w.Errorf("%d answers are whole and wrong", wrong.Load())
+		}
 	})
 }

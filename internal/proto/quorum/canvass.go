@@ -68,6 +68,8 @@ type Target struct {
 	Records bool
 	// Repeat is set when the peer has already answered once.
 	Repeat bool
+	// Insists asks a read's holder for a flagged page, though it has just declined.
+	Insists bool
 	// FirstTried, if set, is when a writer began the first of its rounds for the request.
 	FirstTried time.Time
 

@@ -14,6 +14,12 @@ func (t *Tally[T]) Unheard() []*Respondent[T] {
 	})
 }
 
+// Insist asks a holder that has declined again at once. It is then unheard, and has its time anew.
+func (c *Canvass[T]) Insist(p *Respondent[T]) {
+	p.Insists, p.declined, p.Since = true, false, c.Now
+	c.call(p)
+}
+
 // AwaitsContacts reports whether a contact that has been asked may yet answer in time. Liars are the quickest, and one
 // honest route shows the nearer members that they have passed over.
 func (c *Canvass[T]) AwaitsContacts() bool {

@@ -8,6 +8,17 @@
 
 **Fix.** Any page that was heard can show a hand-over. Only those of the quorum can deny one.
 
-**Left.** For 2 s after its lease has lapsed a holder sends no page, so that readers wait for the renewal. Four liars hide any post in that time (`TestKnownBugFourLiarsHideAPostWhileLeasesLapse`).
+**The same mistake elsewhere.** The test of that fix still failed for about a second, and then for any post, handed over or not. For 2 s after its lease has lapsed a holder declines, so that readers wait for the renewal and get no flag.
+But a reader that had four pages did not wait. Liars could renew a lease and withhold it in turns, and hide posts or show deleted ones for a fifth of the time.
 
-**Test.** `TestFourLiarsWhoDenyALeaseHideNoHandover`.
+| Option | Verdict, by reasoning |
+|---|---|
+| Such a holder always sends a flagged page | Three of those end a read with a flag, where a renewal is mostly near. And a lease often lapses because its holder is overloaded. |
+| The reader flags four pages beside a refusal | One liar could flag every read that has two late holders. |
+| **The holder says why it declines, and a reader that would go by four pages insists** | Built. It costs those reads a round trip, while they mostly wait for another holder anyway. |
+
+A hot page of four votes had the same gap, since the holders that its reader checks with declined too. That check now always insists.
+
+**Not examined.** Live searches and outlines beside such liars.
+
+**Tests.** `TestFourLiarsWhoDenyALeaseHideNoHandover`, `TestFourLiarsHideNoPostWhileLeasesLapse`, `TestFourHoldersAndARelayHideNoHotPostWhileLeasesLapse` and the transcript `lapsing`.
