@@ -36,10 +36,12 @@ var update = flag.Bool("update", false, "rewrite the indented lines of the trans
 //	AT route CONTACT LIST started|stalls           it has started the read, and promises letters in 50 ms or 5 s
 //	AT routes [abridged]                           four contacts name the peers 1 to 7
 //	AT page LIST [empty] [doubt] [new] [mark] [more] [cut] [lags] [votes=LIST] [stale] [aged] [leads]
+//	AT page LIST [abridged] [lacking]
 //	AT busy LIST, AT declines LIST [lapsing], AT forges LIST, AT wait
 //
 // A read with the word marked is of a shard that has marked a post, which another has given, and by=N names the holder.
 // A page has what was asked for. One with more refers to a post that no other has, and one that is cut ends where it begins.
+// One that is lacking has a post fewer in its middle.
 // One with the word letter has what the ticket asked for.
 func TestTranscripts(t *testing.T) {
 	for _, h := range hedges {
@@ -194,6 +196,9 @@ func (p *player) result(verb string, from peerid.Peer) *quorum.Result[wire.Page]
 	} else if p.has("empty") {
 		posts = nil
 	}
+	if p.has("lacking") {
+		posts = slices.Delete(slices.Clone(oldPosts[:p.g.read.Limit+1]), 7, 8)
+	}
 	page.Ballot = p.ballotFor(posts)
 	if p.has("cut") {
 		posts, page.Floor = nil, p.g.read.High
@@ -212,6 +217,9 @@ func (p *player) result(verb string, from peerid.Peer) *quorum.Result[wire.Page]
 		} else {
 			page.Refs = append(page.Refs, refOf(post))
 		}
+	}
+	if p.has("abridged") {
+		page.Refs = p.g.salt.Abridge(page.Refs, p.g.dueUpTo())
 	}
 	if to.Role == wire.AsRelay {
 		must(0, p.g.offered.takeRelayed(p.Context(), page))

@@ -29,6 +29,9 @@ func (g *gather) isHasty() bool {
 	}
 	restsOnFour := g.restsOnFour()
 	hasTime := func(p *pagePeer) bool {
+		if restsOnFour && p.Insists { // it has refused the first request
+			return !g.Due(p.Sent.Add(g.TimeToAnswer()))
+		}
 		return !g.Due(p.Since.Add(g.timeFor(p, restsOnFour)))
 	}
 	return g.AwaitsContacts() || slices.ContainsFunc(g.Unheard(), hasTime)

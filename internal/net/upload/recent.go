@@ -55,7 +55,7 @@ func (r *recent) add(share Share, key uint64, bytes int) {
 // had is what counts against some work.
 func (r *recent) had(w Work) int {
 	had := r.of(w.Share, w.Sender)
-	if w.Topic != 0 {
+	if w.Topic != 0 && w.Rank == 0 {
 		had = max(had, r.of(w.Share, w.Topic))
 	}
 	if w.Topic != 0 && w.countsByHost() {
@@ -68,7 +68,7 @@ func (r *recent) note(w Work) {
 	// One who comes again and again is no crowd, and must not use up what a topic's other readers get. Nor is one host.
 	isLight := func(key uint64) bool { return r.of(w.Share, key) < w.Bytes/2 }
 	if w.Topic != 0 && isLight(w.Sender) {
-		if !w.countsByHost() || isLight(w.hostsTopic()) {
+		if w.Rank == 0 && (!w.countsByHost() || isLight(w.hostsTopic())) {
 			r.add(w.Share, w.Topic, w.Bytes)
 		}
 		if w.countsByHost() {

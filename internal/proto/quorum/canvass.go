@@ -68,7 +68,7 @@ type Target struct {
 	Records bool
 	// Repeat is set when the peer has already answered once.
 	Repeat bool
-	// Insists asks a read's holder for a flagged page, though it has just declined.
+	// Insists asks a read's holder for its page, though it has just declined or refused.
 	Insists bool
 	// FirstTried, if set, is when a writer began the first of its rounds for the request.
 	FirstTried time.Time
@@ -90,6 +90,7 @@ func (to Target) IsAppeal() bool { return to.Via.Addr.IsValid() }
 // the sets that replicas name, and repeats the request to those that are not ready.
 type Canvass[T any] struct {
 	Tally[T]
+	probing[T]
 	// Records is set for a read, and picks the replicas that are asked for them.
 	Records func(Target) bool
 
@@ -124,10 +125,8 @@ func (c *Canvass[T]) Step(e Event[T]) {
 	if c.lookupOver {
 		c.roster.close()
 	}
+	c.askAgain()
 	for _, p := range c.asked {
-		if !p.againAt.IsZero() && c.Due(p.againAt) {
-			c.call(p)
-		}
 		if p.Answer != nil && !p.isRelay() && !c.near(p) {
 			c.Due(c.voicesDue)
 		}
@@ -222,7 +221,7 @@ func (c *Canvass[T]) receive(result *Result[T]) {
 	p.Waiting, p.Refused = false, p.Refused || busy && p.Records
 	if busy && p.Records && !p.isRelay() && !p.Repeat {
 		p.Records = false // a peer that is short of upload can still count towards the quorum
-		c.call(p)
+		p.Waiting, p.Busy, p.againAt = true, true, c.Now
 		return
 	}
 	if c.busy, p.Busy = c.busy || busy, busy; result.Err == nil {

@@ -17,7 +17,9 @@ import (
 
 // The methods that replicas and relays serve. Codes below 16 are the overlay's.
 var (
-	ReadMethod    = transport.Method[Request[Read], Reply[Page]]{Code: opcode.Read, Class: transport.Search, Sort: sortReads(upload.Pages)}
+	ReadMethod = transport.Method[Request[Read], Reply[Page]]{
+		Code: opcode.Read, Class: transport.Search, Sort: sortHoldersReads,
+	}
 	RelayMethod   = transport.Method[Request[Read], Reply[Page]]{Code: opcode.Relay, Class: transport.Search, Sort: sortReads(upload.Crowds)}
 	AdmitMethod   = transport.Method[Request[Admit], Reply[Ruling]]{Code: opcode.Admit, Class: transport.Publish, Stores: true, Habitual: true}
 	WriteMethod   = transport.Method[Request[Write], Reply[Written]]{Code: opcode.Write, Class: transport.Publish, Stores: true}

@@ -1,0 +1,76 @@
+package hostile
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/shard"
+)
+
+// plantUsualPosts gives the word's holders over a page of posts of the usual length, and returns the first page.
+func (w *world) plantUsualPosts() (ids []string) {
+	for i := range 2 * api.DefaultLimit {
+		text := word + " " + rand.Text() + rand.Text() + rand.Text() + rand.Text() + rand.Text() + rand.Text()
+		post := must(w.signerOf(w.writer).Post(time.Now().Add(-time.Duration(i+1)*time.Hour), text))
+		w.plantOnHolders(shard.Entry{Shard: wordShard(), Record: post})
+		ids = append(ids, post.ID.String())
+	}
+	return ids[:api.DefaultLimit]
+}
+
+// swamp has a crowd search for the word with queries that no relay can merge. It returns the whole answers a second,
+// once the holders have spent their bursts.
+func (w *world) swamp(crowd []*device, perSecond int, want []string) int {
+	const onset, seconds = 3, 4
+	var searches sync.WaitGroup
+	var whole, wrong atomic.Int64
+	for i := range (onset + seconds) * perSecond {
+		searches.Go(func() {
+			switch found, partial := w.pages(crowd[i%len(crowd)], fmt.Sprint(word, " -none", i), 1); {
+			case partial:
+			case !slices.Equal(found, want):
+				wrong.Add(1)
+			case i >= onset*perSecond:
+				whole.Add(1)
+			}
+		})
+		time.Sleep(time.Second / time.Duration(perSecond))
+	}
+	if searches.Wait(); wrong.Load() > 0 {
+		w.Errorf("%d whole answers were wrong", wrong.Load())
+	}
+	w.Logf("%d whole answers a second, of %d", whole.Load()/seconds, perSecond)
+	return int(whole.Load() / seconds)
+}
+
+func TestASwampedSetServesAsManyReadersAsItCan(t *testing.T) {
+	for _, load := range []struct{ asked, whole int }{{90, 70}, {300, 60}} {
+		t.Run(fmt.Sprint(load.asked), func(t *testing.T) {
+			simulate(t, 2*relayNetwork, func(w *world) {
+				crowd, saved := w.addCrowd(2*crowdSize), w.plantUsualPosts()
+				w.start()
+				if whole := w.swamp(crowd, load.asked, saved); whole < load.whole {
+					w.Errorf("%d whole answers a second, not %d", whole, load.whole)
+				}
+				time.Sleep(time.Second)
+				w.expect(saved)
+			})
+		})
+	}
+}
+
+// The honest holders refuse the same readers, and the liars none.
+func TestFourLiarsHideNothingFromTheReadersThatASwampedSetRefuses(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		crowd, saved := w.addCrowd(2*crowdSize), w.plantUsualPosts()
+		w.corrupt(w.holdersOf(wordShard())[:4], emptyPages())
+		w.start()
+		w.swamp(crowd, 90, saved)
+	})
+}
