@@ -128,7 +128,7 @@ func TestAProfileEditLeavesAnAppsPayloadAlone(t *testing.T) {
 	page.click("#open-profile")
 	page.hasValue("#profile-payload", " an app's \n")
 	page.fill("#username", "lovelace"+kb.Enter)
-	if change := (<-peer.writes).(api.ProfileChange); change.Payload != nil {
+	if change := receive(page, peer.writes).(api.ProfileChange); change.Payload != nil {
 		t.Errorf("the payload became %q", *change.Payload)
 	}
 }

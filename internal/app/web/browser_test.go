@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -60,6 +62,17 @@ func serve(t *testing.T, config httpapi.Config) *httpapi.Client {
 		return serve(t, config)
 	}
 	return server.Client()
+}
+
+// serveSite serves a page of another origin.
+func serveSite(t *testing.T, site http.Handler) (url string) {
+	t.Helper()
+	server := httptest.NewServer(site)
+	t.Cleanup(server.Close)
+	if _, isUsed := origins.LoadOrStore(server.Listener.Addr().String(), true); isUsed {
+		return serveSite(t, site)
+	}
+	return server.URL
 }
 
 // origins are those that tests have had. The browser keeps their storage, and the system may give a port out again.
@@ -164,9 +177,26 @@ func (p *tab) until(expression string) {
 	p.t.Helper()
 	for deadline := time.Now().Add(patience); !p.holds(expression); time.Sleep(25 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			p.t.Fatalf("never true: %s\nThe page says:\n%s", expression, run(p, chromedp.Evaluate[string]("document.body.innerText.replace(/\\n+/g, ' | ')")))
+			p.fail("never true: " + expression)
 		}
 	}
+}
+
+// receive waits for something that the page is to send.
+func receive[T any](p *tab, from <-chan T) (sent T) {
+	p.t.Helper()
+	select {
+	case sent = <-from:
+	case <-time.After(patience):
+		p.fail("nothing was sent")
+	}
+	return sent
+}
+
+func (p *tab) fail(why string) {
+	p.t.Helper()
+	says := run(p, chromedp.Evaluate[string]("document.body.innerText.replace(/\\n+/g, ' | ')"))
+	p.t.Fatalf("%s\nThe page says:\n%s", why, says)
 }
 
 const visible = `[...document.querySelectorAll(%s)].filter((node) => node.checkVisibility())`

@@ -3,7 +3,6 @@ package web_test
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -37,10 +36,7 @@ func startGateway(t *testing.T, sites ...string) string {
 
 // serveChirp serves the example app from an origin of its own, which thus has a key of its own.
 func serveChirp(t *testing.T) (origin string) {
-	site := httptest.NewServer(http.FileServer(http.Dir("../../..")))
-	t.Cleanup(site.Close)
-	origins.Store(site.URL+"/", true)
-	return site.URL
+	return serveSite(t, http.FileServer(http.Dir("../../..")))
 }
 
 func openChirp(t *testing.T, site, gateway string) *tab {

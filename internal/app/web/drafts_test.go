@@ -143,7 +143,7 @@ func TestAnUnsentReplyKeepsItsParent(t *testing.T) {
 	page.fill("#draft", "I agree"+kb.Escape)
 	page.click("#results li:last-child .answer")
 	page.click("#publish")
-	if labels := (<-peer.writes).(api.Draft).Labels; labels[0] != "reply:first" {
+	if labels := receive(page, peer.writes).(api.Draft).Labels; labels[0] != "reply:first" {
 		t.Errorf("it goes out with %q", labels)
 	}
 }
@@ -159,7 +159,7 @@ func TestRemovingAnIdentitySparesOneThatHasJustTakenItsName(t *testing.T) {
 	page.toggle("#leaving")
 	page.click("#leaving-steps li:last-child button")
 	page.click("#confirm")
-	<-arrived
+	receive(page, arrived)
 	replaceKey(t, peer, api.DefaultIdentity)
 	release()
 	page.sees("#activity .badge:not(.warn)", "")
@@ -174,7 +174,7 @@ func TestAReloadDuringASendSaysThatThePostMayBePublic(t *testing.T) {
 	arrived, release := link.hold("POST /v1/posts")
 	defer release()
 	page.post("a tpyo")
-	<-arrived
+	receive(page, arrived)
 	page.want(`document.querySelector("#compose").innerText.includes("Waiting for your peer")`)
 	page.do(chromedp.Reload())
 	page.sees("#activity li", "may have gone through")
@@ -203,7 +203,7 @@ func TestTextThatReplacesAnUnsentReplyAnswersThePostChosenLast(t *testing.T) {
 	page.holds(`document.querySelector("#draft").select()`)
 	page.press("I do not")
 	page.click("#publish")
-	if draft := (<-peer.writes).(api.Draft); draft.Text != "I do not" || draft.Labels[0] != "reply:second" {
+	if draft := receive(page, peer.writes).(api.Draft); draft.Text != "I do not" || draft.Labels[0] != "reply:second" {
 		t.Errorf("it goes out as %+v", draft)
 	}
 }

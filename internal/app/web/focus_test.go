@@ -58,7 +58,7 @@ func TestALatePageLeavesTheFocusWhereTheMemberPutIt(t *testing.T) {
 	page.counts("#results li", api.DefaultLimit)
 	arrived, release := link.hold("GET /v1/search")
 	page.holds(`document.querySelector("#more").focus() || document.querySelector("#more").click()`)
-	<-arrived
+	receive(page, arrived)
 	page.holds(`document.querySelector("#query").focus()`)
 	release()
 	page.counts("#results li", len(posts))

@@ -62,7 +62,7 @@ func TestASlowPeerLeavesNoStepOfThePreviousIdentityWithinReach(t *testing.T) {
 
 	arrived, release := link.hold("GET /v1/imports")
 	page.choose("#identity", "work")
-	<-arrived
+	receive(page, arrived)
 	if page.holds(`document.querySelector("#leaving-steps button")`) {
 		t.Fatal("the previous identity's steps are still there")
 	}
@@ -70,7 +70,7 @@ func TestASlowPeerLeavesNoStepOfThePreviousIdentityWithinReach(t *testing.T) {
 	page.click("#leaving-steps li:first-child button")
 	page.sees("#confirm-dialog", "As work ("+work.Key[:4])
 	page.click("#confirm")
-	if as := (<-peer.writes).(api.Purge).As; as != work.Key {
+	if as := receive(page, peer.writes).(api.Purge).As; as != work.Key {
 		t.Errorf("deleted the posts of %q", as)
 	}
 }
@@ -174,7 +174,7 @@ func TestWhatIsOpenedWhileAProfileLoadsStaysOpen(t *testing.T) {
 	page := open(t, link.url)
 	arrived, release := link.hold("GET /v1/profiles")
 	page.click("#open-profile")
-	<-arrived
+	receive(page, arrived)
 	page.toggle("#profile-fields")
 	release()
 	page.sees("#profile-payload:enabled", "")

@@ -32,9 +32,7 @@ func linkVia(t *testing.T, client *httpapi.Client) *link {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: client.Address()})
 	proxy.ErrorHandler = func(w http.ResponseWriter, r *http.Request, _ error) { breakOff(w, r) }
 	l := &link{peer: proxy, faults: map[string]http.HandlerFunc{}}
-	server := httptest.NewServer(l)
-	t.Cleanup(server.Close)
-	l.url = server.URL + "/#token=" + client.Token()
+	l.url = serveSite(t, l) + "/#token=" + client.Token()
 	return l
 }
 

@@ -83,7 +83,7 @@ func TestBackAfterAWhileShowsNothingUntilItIsConfirmed(t *testing.T) {
 	page.holds(`((now) => { Date.now = () => now() + 10000 })(Date.now)`)
 	asked, release := link.hold("GET /v1/search")
 	page.holds(`history.back()`)
-	<-asked
+	receive(page, asked)
 	page.want(`!document.body.innerText.includes("post 3.")`)
 	release()
 	page.until(`document.body.innerText.includes("post 2.")`)

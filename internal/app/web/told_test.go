@@ -74,7 +74,7 @@ func TestAHeldEditIsNotTakenForTheProfile(t *testing.T) {
 	page.hasValue("#username", "ada")
 	page.fill("#bio", "moved")
 	page.fill("#display-name", "Ada"+kb.Enter)
-	if change := (<-peer.writes).(api.ProfileChange); change.Bio == nil {
+	if change := receive(page, peer.writes).(api.ProfileChange); change.Bio == nil {
 		t.Fatal("the form's bio was not sent")
 	}
 	page.sees("#activity", "Your profile is updated")
@@ -138,7 +138,7 @@ func TestAKeyFilesPurgeTakesAPostThatIsDatedAheadEvenOnAPoorLink(t *testing.T) {
 	page.click("#confirm")
 	page.until(`/deleted so far|Not finished|Not confirmed/.test(document.querySelector("#activity").textContent)`)
 	page.want(`document.querySelector("#activity").textContent.includes("deleted so far")`)
-	if first := <-peer.deleted; first != "ahead" {
+	if first := receive(page, peer.deleted); first != "ahead" {
 		t.Errorf("it began with the post %q", first)
 	}
 }

@@ -26,7 +26,7 @@ func TestANewTabPostsAsTheChosenIdentityAndSaysSo(t *testing.T) {
 	other.fill("#draft", "at my desk")
 	other.picture("compose")
 	other.click("#publish")
-	if as := (<-peer.writes).(api.Draft).As; as != peer.identities[1].Key {
+	if as := receive(page, peer.writes).(api.Draft).As; as != peer.identities[1].Key {
 		t.Errorf("posted as %q", as)
 	}
 }
@@ -59,7 +59,7 @@ func TestAProfileThatFailsAfterItsDialogClosedSaysSo(t *testing.T) {
 	page := openScripted(t, peer)
 	page.click("#open-profile")
 	page.fill("#username", "ada"+kb.Enter)
-	<-peer.writes
+	receive(page, peer.writes)
 	page.press(kb.Escape)
 	page.counts("#profile-dialog", 0)
 	peer.outcomes <- api.Errorf(api.ErrDiskFull, "the disk is full")
