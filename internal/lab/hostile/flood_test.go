@@ -183,3 +183,37 @@ func testCopiesThatFail(t *testing.T, tricks []trick) {
 		}
 	})
 }
+
+// Each of its writes makes the replica ask five contacts about signers, out of the share for acknowledgements.
+func TestAFloodOfUnknownSignersDoesNotMuteABusyReplica(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		members := w.from(wordShard().Position())
+		flooded, flooder := members[0], members[10]
+		flooded.upload = 300_000
+		w.corrupt([]*device{flooder})
+		w.start()
+		w.publish(1)
+		time.Sleep(due)
+		post := w.entries(flooded, wordShard())[0].Record
+		offer := wire.Request[wire.Offer]{Body: wire.Offer{Shard: wordShard(), Record: wire.RefOf(post.ID, post.Sum)}}
+
+		kind := floods()[slices.IndexFunc(floods(), func(v volley) bool { return v.name == "unknown signers" })]
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		flood.Go(func() { kind.fire(w.ctx, flooder.agent, victim{Peer: flooded.peer(), shard: wordShard()}, floodLasts) })
+		const offers = 20
+		acknowledged := 0
+		for range offers {
+			ctx, cancel := context.WithTimeout(w.ctx, floodLasts/offers)
+			reply, err := wire.OfferMethod.Call(ctx, w.writer.Client().Endpoint, flooded.peer(), offer)
+			if err == nil && reply.Serving && reply.Body.Outcome == wire.Stored {
+				acknowledged++
+			}
+			<-ctx.Done()
+			cancel()
+		}
+		if acknowledged < offers*9/10 {
+			w.Errorf("the replica acknowledged %d of another's %d offers", acknowledged, offers)
+		}
+	})
+}

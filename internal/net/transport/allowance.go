@@ -53,3 +53,12 @@ func Proven(ctx context.Context) bool {
 	defer p.e.mu.Unlock()
 	return p.x.proven && p.x.addr == p.from // a resend may have come from elsewhere
 }
+
+// Blame counts a request against its sender, because the calls that it prompted were in vain. ctx is as for Earn.
+func Blame(ctx context.Context) {
+	if p, ok := ctx.Value(promptingKey{}).(prompting); ok {
+		p.e.mu.Lock()
+		defer p.e.mu.Unlock()
+		p.e.outflow.NoteWaste(p.e.now(), p.x.work.Sender)
+	}
+}

@@ -9,8 +9,8 @@ const halfLife = 350 * ms
 // counted in two rows and judged by the lesser, so that few answer for another's flood.
 // Every share has its own rows: one page of a stranger's would outweigh all of a sender's refusals.
 type recent struct {
-	rows   [NumShares]*[2][256]uint32 // nil until the share has answered
-	halved time.Duration              // in half lives
+	rows   [wasted + 1]*[2][256]uint32 // nil until the share has answered
+	halved time.Duration               // in half lives
 }
 
 func (r *recent) advance(now time.Duration) {

@@ -14,7 +14,9 @@ import (
 )
 
 // CarryMethod asks any member to write a post for a peer that is short of upload.
-var CarryMethod = transport.Method[Carry, []Receipts]{Code: opcode.Carry, Class: transport.Publish, Habitual: true}
+var CarryMethod = transport.Method[Carry, []Receipts]{
+	Code: opcode.Carry, Class: transport.Publish, Habitual: true, Prompts: true,
+}
 
 // MaxCarried bounds Carry.Homes.
 const MaxCarried = 16

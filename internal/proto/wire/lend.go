@@ -12,7 +12,7 @@ import (
 
 // LendMethod replies with a signature of the Lend's admission, or with nothing.
 var LendMethod = transport.Method[Request[Lend], Reply[[]byte]]{
-	Code: opcode.Lend, Class: transport.Publish, Habitual: true,
+	Code: opcode.Lend, Class: transport.Publish, Habitual: true, Prompts: true,
 }
 
 // Lend asks a gate to admit a stored record again, on a slot that its author has let lapse.

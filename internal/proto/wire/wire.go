@@ -22,12 +22,17 @@ var (
 	}
 	RelayMethod   = transport.Method[Request[Read], Reply[Page]]{Code: opcode.Relay, Class: transport.Search, Sort: sortReads(upload.Crowds)}
 	AdmitMethod   = transport.Method[Request[Admit], Reply[Ruling]]{Code: opcode.Admit, Class: transport.Publish, Stores: true, Habitual: true}
-	WriteMethod   = transport.Method[Request[Write], Reply[Written]]{Code: opcode.Write, Class: transport.Publish, Stores: true}
 	OfferMethod   = transport.Method[Request[Offer], Reply[Written]]{Code: opcode.Offer, Class: transport.Publish, Stores: true}
 	OwesMethod    = transport.Method[Request[Owes], Reply[bool]]{Code: opcode.Owes, Class: transport.Publish, Habitual: true}
 	ClearedMethod = transport.Method[Cleared, struct{}]{Code: opcode.Cleared, Class: transport.Publish, Habitual: true}
+
+	WriteMethod = transport.Method[Request[Write], Reply[Written]]{
+		Code: opcode.Write, Class: transport.Publish, Stores: true, Prompts: true,
+	}
 	// MoveMethod is part of the cost of writes, which fill shards. No loss causes it.
-	MoveMethod = transport.Method[Request[Move], Reply[Moved]]{Code: opcode.Move, Class: transport.Publish, Stores: true, Habitual: true}
+	MoveMethod = transport.Method[Request[Move], Reply[Moved]]{
+		Code: opcode.Move, Class: transport.Publish, Stores: true, Habitual: true, Prompts: true,
+	}
 
 	PollMethod = transport.Method[Poll, Polled]{Code: opcode.Poll, Class: transport.Membership, ReplyBytes: 400, Quick: true}
 	// PullMethod fetches by tag. It has a share of its own, or a batch of copies would hold up the acknowledgements.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 	"github.com/murmur-search/murmur/internal/server/summons"
 )
@@ -53,6 +54,7 @@ func (g *gate) checkAdmission(ctx context.Context, e shard.Entry, pass *wire.Pas
 		return err
 	}
 	if !pass.Admits(record, signers, g.r.Verifier) {
+		transport.Blame(ctx)
 		return errNoAdmission
 	}
 	if record.Kind == posting.Post {

@@ -78,6 +78,7 @@ func (g *gate) signersAt(ctx context.Context, at ring.Position, tags []peerid.Ta
 	}
 	signers := peerid.Resolve(tags, members)
 	if signers == nil {
+		transport.Blame(ctx)
 		return nil, errNoAdmission
 	}
 	if kept {
