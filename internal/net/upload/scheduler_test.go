@@ -147,6 +147,15 @@ func TestTranscripts(t *testing.T) {
 			},
 			"0 send pull, a write of middle rank: true",
 		},
+		"acknowledgements have a second share only while readers are short": {
+			func(p *peer) {
+				p.leave(Copying, 0)
+				p.transcript = append(p.transcript, fmt.Sprint("beside copies: ", p.AdmitsAck(p.now, 0.5)))
+				p.leave(Pages, 0)
+				p.transcript = append(p.transcript, fmt.Sprint("beside pages: ", p.AdmitsAck(p.now, 0.5)))
+			},
+			"beside copies: false, beside pages: true",
+		},
 		"a call that is given up is not sent": {
 			func(p *peer) {
 				p.leave(Posting, -1000)

@@ -22,12 +22,14 @@ var (
 	}
 	RelayMethod   = transport.Method[Request[Read], Reply[Page]]{Code: opcode.Relay, Class: transport.Search, Sort: sortReads(upload.Crowds)}
 	AdmitMethod   = transport.Method[Request[Admit], Reply[Ruling]]{Code: opcode.Admit, Class: transport.Publish, Stores: true, Habitual: true}
-	OfferMethod   = transport.Method[Request[Offer], Reply[Written]]{Code: opcode.Offer, Class: transport.Publish, Stores: true}
 	OwesMethod    = transport.Method[Request[Owes], Reply[bool]]{Code: opcode.Owes, Class: transport.Publish, Habitual: true}
 	ClearedMethod = transport.Method[Cleared, struct{}]{Code: opcode.Cleared, Class: transport.Publish, Habitual: true}
 
 	WriteMethod = transport.Method[Request[Write], Reply[Written]]{
 		Code: opcode.Write, Class: transport.Publish, Stores: true, Prompts: true,
+	}
+	OfferMethod = transport.Method[Request[Offer], Reply[Written]]{
+		Code: opcode.Offer, Class: transport.Publish, Stores: true, Prompts: true,
 	}
 	// MoveMethod is part of the cost of writes, which fill shards. No loss causes it.
 	MoveMethod = transport.Method[Request[Move], Reply[Moved]]{
