@@ -12,6 +12,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/lease"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
@@ -94,6 +95,21 @@ func TestASwampedReplicaAcknowledgesTenTimesALanesRate(t *testing.T) {
 			s.posts = slices.Repeat(s.posts, rounds)
 			if acks := s.acknowledgements(w.ctx, len(s.posts), time.Second/rate); acks < len(s.posts) {
 				w.Errorf("it has acknowledged %d of %d", acks, len(s.posts))
+			}
+		})
+	})
+}
+
+// Its lease has lapsed, and it is too short of upload to say so.
+func TestAReplicaThatWakesAcknowledgesOnceItHasItsLease(t *testing.T) {
+	const stall, posts = 8 * time.Second, 20
+	simulate(t, 12, func(w *world) {
+		w.withSwampedReplica(func(s swamped) {
+			s.host.SetState(simnet.Frozen)
+			time.Sleep(stall)
+			s.host.SetState(simnet.Awake)
+			if acks := s.acknowledgements(w.ctx, posts, 5*time.Millisecond); acks < posts {
+				w.Errorf("it has acknowledged %d of %d", acks, posts)
 			}
 		})
 	})
