@@ -26,8 +26,6 @@ type Watch struct {
 	Lanes shard.Handover
 	// Look is how far back arrivals are counted, or 0 if the lanes are too new. Again is the pause until the next watch.
 	Look, Again time.Duration
-	// MayRelieve says that the term gets more lanes if these are short of upload.
-	MayRelieve bool
 	// renews says that the next epoch is near, and has no width yet.
 	renews bool
 }
@@ -42,40 +40,24 @@ func (w *Heat) Watch(held []shard.Handover, now time.Time) Watch {
 	if look := min(WatchEvery, age, now.Sub(posting.FirstAt(watch.Lanes.Range.Start).Time())); look >= leastSpan {
 		watch.Look = look
 	}
-	// New lanes are counted first, or a burst that is over would get more.
-	watch.MayRelieve = !w.JustWidened(now) && w.widthFor(shortLoad*w.rate) > watch.Lanes.Width
 	next := watch.Lanes.Range.Last() + 1
 	watch.renews = next <= posting.OrderAt(now.Add(renewingWatches*watch.Again)) && shard.WidthAt(held, next) == 0
 	return watch
 }
 
-// Sight is what a Watch found: that the lanes are short of upload, or else the term's rate if it was counted.
-// Lanes that are short look the cooler the worse they fare, since their writers back off.
-type Sight struct {
-	Short, Counted bool
-	Rate           float64
-}
-
-// Saw ends a watch. It returns the lanes to propose: more if the term needs them, and the next epoch's unless it is
-// known to have cooled.
-func (w *Heat) Saw(watch Watch, sight Sight, now time.Time) (propose []shard.Handover) {
+// Saw ends a watch, which may have counted the term's rate. It returns the lanes to propose: more if the term needs
+// them, and the next epoch's unless it is known to have cooled.
+func (w *Heat) Saw(watch Watch, rate float64, counted bool, now time.Time) (propose []shard.Handover) {
 	width, epoch, hot := watch.Lanes.Width, watch.Lanes.Range, true
-	if sight.Counted {
-		// Only a count that calls for more lanes is confirmed. Any other is one lane's, and shortage would double its
-		// error, so it raises the rate only by as much as it has looked.
-		if sight.Rate > w.rate && sight.Rate <= w.LanesRate(width) {
-			sight.Rate = w.rate + (sight.Rate-w.rate)*watch.Look.Seconds()/WatchEvery.Seconds()
+	if counted {
+		// Only a count that calls for more lanes is confirmed. Any other is one lane's, so it raises the rate only by
+		// as much as it has looked.
+		if rate > w.rate && rate <= w.LanesRate(width) {
+			rate = w.rate + (rate-w.rate)*watch.Look.Seconds()/WatchEvery.Seconds()
 		}
 		// Two liars could be behind the count of a single lane.
-		w.rate = min(sight.Rate, flareWidth*w.LanesRate(width))
-		hot = w.rate >= coolShare*w.HomeRate
-	}
-	if w.short = sight.Short || w.short && hot; sight.Counted || sight.Short {
-		load := w.rate
-		if w.short {
-			load *= shortLoad
-		}
-		w.measured, width = now, w.widthFor(load)
+		w.rate = min(rate, flareWidth*w.LanesRate(width))
+		w.measured, width, hot = now, w.widthFor(w.rate), w.rate >= coolShare*w.HomeRate
 	}
 	if width > watch.Lanes.Width {
 		propose = append(propose, shard.Lanes(epoch.Start, width))

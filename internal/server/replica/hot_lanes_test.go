@@ -64,3 +64,21 @@ func TestLanesThatAreAllTooBusyCallForMore(t *testing.T) {
 		}
 	}
 }
+
+func TestATermGetsALaneForEachSixtyPostsASecond(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	for rate, want := range map[float64]uint8{55: 0, 110: 2, 900: 16} {
+		w := handover.Heat{Limits: limits}
+		watch := w.Watch([]shard.Handover{shard.Lanes(posting.OrderAt(now), 1)}, now)
+		if width := shard.WidthAt(w.Saw(watch, rate, true, now), posting.OrderAt(now)); width != want {
+			t.Errorf("%v posts a second in one lane call for %d", rate, width)
+		}
+	}
+}
+
+func TestALaneAtItsRateFillsNoShardWithinItsEpoch(t *testing.T) {
+	epoch := time.Duration(shard.EpochAt(0).Last()) * time.Microsecond
+	if posts := limits.LaneRate * epoch.Seconds(); posts > float64(limits.Posts) {
+		t.Errorf("it takes %.0f posts", posts)
+	}
+}
