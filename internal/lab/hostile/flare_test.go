@@ -131,10 +131,10 @@ func TestThreeOfItsHomeBeyondACutHideNoneOfAFlaresPosts(t *testing.T) {
 	})
 }
 
-// Four lanes are meant for the rate, so no count of their posts calls for more. Six are enough for twice the rate.
-func TestLanesThatAreShortOfUploadGetMore(t *testing.T) {
+// Four lanes are meant for the rate, so no count of their posts calls for more. Each would get every read.
+func TestLanesThatAreShortOfUploadGetNoMore(t *testing.T) {
 	const pause, lasts = 20 * time.Millisecond, 14 * time.Second
-	for name, want := range map[string][]int{"with upload to spare": {4}, "short": {6, 8}} {
+	for _, name := range []string{"with upload to spare", "short"} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 12, func(w *world) {
 				crowd := w.addCrowd(crowdSize)
@@ -150,7 +150,7 @@ func TestLanesThatAreShortOfUploadGetMore(t *testing.T) {
 					time.Sleep(pause)
 				}
 				posts.Wait()
-				if !slices.Contains(want, w.mostLanes()) {
+				if w.mostLanes() != 4 {
 					w.Errorf("the term has %d lanes", w.mostLanes())
 				}
 			})
