@@ -36,6 +36,15 @@ func (p *relayPage) isProven(networkNow time.Time) bool {
 	return p.isSigned() || p.lifeLeft(networkNow) > inTransit
 }
 
+// isLeftOver reports whether a page of an earlier feed is too old to serve while the next is on its way. A parent
+// has new posts to give in each tick, and the reader's other relay has them already. New votes may take a second.
+func (p *relayPage) isLeftOver() bool {
+	if p.isSigned() {
+		return hot.Age(p.fetched) >= hot.PagesKept*hot.Tick
+	}
+	return hot.Age(p.fetched) > passedOnFor
+}
+
 // isBrisk reports whether posts come so fast that pages need no votes.
 func (p *relayPage) isBrisk(networkNow time.Time) bool { return p.lifeLeft(networkNow) >= leastLife }
 

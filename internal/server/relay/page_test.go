@@ -13,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/hot"
+	"github.com/murmur-search/murmur/internal/hot/vote"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -105,4 +106,18 @@ func TestAParentCannotReplaceAProvenPageByAWorseOne(t *testing.T) {
 			t.Errorf("a page with %s is served", name)
 		}
 	}
+}
+
+func TestARelayThatWakesKeepsBackNewPostsThatAreOverATickOld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		brisk, signed := pageOf(0, hot.UsualPage), pageOf(0, 1)
+		brisk.fetched, signed.fetched = time.Now(), time.Now()
+		signed.AsOf, signed.Ballot.Votes = time.Now(), make([]wire.Vote, vote.Most)
+		for ticks, want := range [][2]bool{{false, false}, {false, false}, {true, false}, {true, true}} {
+			if got := [2]bool{brisk.isLeftOver(), signed.isLeftOver()}; got != want {
+				t.Errorf("after %d ticks, a page of new posts and one with votes are left over: %v", ticks, got)
+			}
+			time.Sleep(hot.Tick)
+		}
+	})
 }

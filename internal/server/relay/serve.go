@@ -122,7 +122,7 @@ func (r *Relay) firstPage(ctx context.Context, t *topic, standing bool) *relayPa
 	// A newer page is worth a wait only while the feed is starting. After that, the tree has none to give.
 	// A page without proof still makes a flagged answer better than an empty one.
 	page := t.await(ctx, coldWait, func(p *relayPage) bool {
-		return p.isProven(r.Verifier.Now()) && (!cold || hot.Age(p.fetched) < hot.PagesKept*hot.Tick)
+		return p.isProven(r.Verifier.Now()) && (!cold || !p.isLeftOver())
 	})
 	if page == nil || hot.Age(page.fetched) > hot.MaxAge {
 		return nil
