@@ -167,6 +167,9 @@ func (g *gather) provenByDates(page hot.Page, a pageAnswer) (hot.Page, bool) {
 // isCrowdBorneOut reports whether a relay is more than one contact's choice. Its accomplice could otherwise fill any
 // word's page with new posts that were never admitted. A hot term's contacts shed lookups, so their silence will do.
 func (g *gather) isCrowdBorneOut(by pageAnswer) bool {
+	if g.rescues {
+		return false
+	}
 	if len(g.given) > 0 || g.counsel.warm >= witnesses {
 		return true
 	}
