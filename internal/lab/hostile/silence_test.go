@@ -10,7 +10,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 )
@@ -61,23 +60,20 @@ func TestReadersWaitForRelaysThatHaveGoneCold(t *testing.T) {
 	})
 }
 
-// No relay serves a query that only one reader has, so each reads every lane.
-func TestKnownBugDifferentQueriesAtOnceSwampSilentLanes(t *testing.T) {
-	knownbug.InOneOf(t, 4, func(t *testing.T) (bug error) {
-		simulate(t, 4*relayNetwork, func(w *world) {
-			others, first := w.addCrowd(90), w.addCrowd(firstReaders)
-			saved := w.startSilentWord()
-			var searches sync.WaitGroup
-			defer searches.Wait()
-			searches.Go(func() {
-				paced(len(others), 2*time.Millisecond, func(i int) {
-					at := must(posting.ParseID(saved[i])).Time().UTC()
-					since, until := at.Format(time.RFC3339Nano), at.Add(time.Millisecond).Format(time.RFC3339Nano)
-					w.pages(others[i], word+" since:"+since+" until:"+until, 1)
-				})
+// No relay serves a query that only one reader has, so each of the others reads every lane.
+func TestFirstPagesLackNothingBesideManyQueriesOfSilentLanes(t *testing.T) {
+	simulate(t, 4*relayNetwork, func(w *world) {
+		others, first := w.addCrowd(90), w.addCrowd(firstReaders)
+		saved := w.startSilentWord()
+		var searches sync.WaitGroup
+		defer searches.Wait()
+		searches.Go(func() {
+			paced(len(others), 2*time.Millisecond, func(i int) {
+				at := must(posting.ParseID(saved[i])).Time().UTC()
+				since, until := at.Format(time.RFC3339Nano), at.Add(time.Millisecond).Format(time.RFC3339Nano)
+				w.pages(others[i], word+" since:"+since+" until:"+until, 1)
 			})
-			bug = w.lackOfFirstPages(first, saved)
 		})
-		return bug
+		w.check(w.lackOfFirstPages(first, saved))
 	})
 }
