@@ -90,30 +90,42 @@ type readBill struct {
 	expected, owed int
 	// waited is called after each turnEvery of a wait, with the part that its own reads took of the share.
 	waited func(own time.Duration)
+	// dragged is called after each turnEvery of a quest.
+	dragged func()
 }
 
-// pay settles what is owed, and some more reads. It queues in the background, since waited may block on a client.
+// pay settles what is owed, and some more reads.
 func (b *readBill) pay(ctx context.Context, reads, want int) {
 	if reads, b.owed = reads+b.owed, 0; reads == 0 {
 		return
 	}
-	pace, paid := b.subscriptions.streamPace(), make(chan struct{})
+	pace := b.subscriptions.streamPace()
 	among := &pace.lines
 	if b.subscriptions.isPosted() {
 		among = &pace.watchedLines
 	}
 	var own atomic.Int64
-	go func() {
-		defer close(paid)
+	ticking(func() {
 		meter.AwaitCredit(ctx)
 		pace.payIn(ctx, among, reads, want, func(bytes int) { own.Add(int64(bytes)) })
+	}, func() {
+		b.waited(time.Duration(float64(own.Swap(0)) / float64(pace.bytes.Limit()) * float64(time.Second)))
+	})
+}
+
+// ticking calls tick after each turnEvery of some work. That goes on meanwhile, since tick may block on a client.
+func ticking(work, tick func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work()
 	}()
 	for {
 		select {
-		case <-paid:
+		case <-done:
 			return
 		case <-time.After(turnEvery):
-			b.waited(time.Duration(float64(own.Swap(0)) / float64(pace.bytes.Limit()) * float64(time.Second)))
+			tick()
 		}
 	}
 }
@@ -133,8 +145,11 @@ func (r *Reader) inTurn(ctx context.Context, p plan, q quest, bill *readBill) fi
 	within, cancel := r.withGrace(ctx, grace+q.stride.grace())
 	defer cancel()
 	began := time.Now()
-	f := p.run(within, q)
-	*q.stride = q.stride.after(f, time.Since(began), grace)
+	var f finding
+	ticking(func() {
+		f = p.run(within, q)
+		*q.stride = q.stride.after(f, time.Since(began), grace)
+	}, bill.dragged)
 	made := max(int(reads.Load()), 1)
 	bill.expected, bill.owed = made, max(made-bill.expected, 0)
 	return f

@@ -94,8 +94,9 @@ type watch struct {
 	headFailures, pageFailures, hintFailures   int
 	// behindSince is when the first turn began that has not read its head and catch-up yet, if there is one.
 	behindSince time.Time
-	// inLine is how long it has waited for upload since it was last known to have all the news.
-	inLine time.Duration
+	// inLine is how long it has waited for upload since it was last known to have all the news. For a stream of many
+	// shards it includes its reads. readFor is how long the last of those took, and headTook the last sure head.
+	inLine, readFor, headTook time.Duration
 	// faltering says that failures have been reported, and told is the horizon that was, if any.
 	faltering bool
 	told      *posting.ID
@@ -155,6 +156,7 @@ func (w *watch) turn() (t turn) {
 	case w.headFailures == 0 && (w.told == nil || *w.told != w.horizon):
 		t.events = append(t.events, w.becomeCurrent())
 	}
+	w.inLine, w.headTook = w.inLine+w.headTook, 0 // its first shards were read that long ago
 	return t
 }
 
@@ -192,17 +194,24 @@ func (w *watch) becomeCurrent() api.Event {
 	return api.Event{Kind: api.EventCurrent, Since: timeOf(w.horizon)}
 }
 
-// isOverdue reports whether posts may have become due while it stood in line, or while its reads dragged on.
-// Those of many shards always do.
+// isOverdue reports whether posts may have become due while it stood in line, or while its reads dragged or failed.
 func (w *watch) isOverdue() bool {
 	drags := !w.slow && !w.behindSince.IsZero() && w.now().Sub(w.behindSince) > settledAfter
-	return w.opened && (drags || w.inLine > settledAfter)
+	return w.opened && (drags || w.inLine > settledAfter || w.headFailures >= faltersAfter)
 }
 
 // waited notes a turnEvery in line for upload. A stream of many shards is excused the time that its own reads take.
 func (w *watch) waited(own time.Duration) {
 	if w.inLine += turnEvery; w.slow {
 		w.inLine -= min(own, turnEvery)
+	}
+	w.ownUpIfOverdue()
+}
+
+// dragged notes a turnEvery of a read. Only the upload that a feed's reads take is excused, and not their wait.
+func (w *watch) dragged() {
+	if w.slow {
+		w.inLine, w.readFor = w.inLine+turnEvery, w.readFor+turnEvery
 	}
 	w.ownUpIfOverdue()
 }
@@ -238,7 +247,7 @@ func (w *watch) readHead(now time.Time) (reached posting.ID, asked time.Time, ok
 	if w.take(head); !head.sure() {
 		return reached, asked, false
 	}
-	w.inLine = 0 // what a catch-up waits counts, since the head grows old meanwhile
+	w.inLine, w.headTook = 0, w.readFor // what a catch-up waits counts, since the head grows old meanwhile
 	reached, w.crowded, w.sampling = head.floor, head.relayed, w.sampling && overtaken
 	w.relayCount, w.missed = head.relayCount, w.missed && reached.Compare(w.horizon) > 0
 	if !w.sampling && (reached.Compare(w.settled) > 0 || w.needsLongPage(reached)) {
@@ -362,7 +371,7 @@ func (w *watch) read(q quest) finding {
 		q.held, checked = q.held[:most], q.held[most].ID.Next()
 	}
 	q.reading = func() { w.reads.Add(1) }
-	w.readBegan = w.now()
+	w.readBegan, w.readFor = w.now(), 0
 	f := w.find(q)
 	// A union reaches further down than a page. Deletes are looked for only among the posts that are held.
 	if f.floor = higher(f.floor, checked); f.sure() {

@@ -87,6 +87,28 @@ func TestAFeedThatWaitsBehindThoseOfOtherSizesSaysSo(t *testing.T) {
 	})
 }
 
+func TestARestingFeedSaysSoonThatItHasLostItsLink(t *testing.T) {
+	InWorld(t, 10, 10000, func(t *testing.T, w *World) {
+		feed := followFeeds(w, []int{300}, 800_000, time.Minute)[0]
+		lastSaid := func() string {
+			feed.Mu.Lock()
+			defer feed.Mu.Unlock()
+			return feed.Said[len(feed.Said)-1]
+		}
+		gateway := w.Peers[len(w.Peers)-1]
+		for _, step := range []struct {
+			offline bool
+			after   time.Duration
+			want    string
+		}{{false, 0, "current"}, {true, 15 * time.Second, "unavailable"}, {false, time.Minute, "current"}} {
+			Offline(gateway, step.offline)
+			if time.Sleep(step.after); lastSaid() != step.want {
+				t.Fatalf("its last word is %q, and not %q", lastSaid(), step.want)
+			}
+		}
+	})
+}
+
 func TestKnownBugFeedsThatFindNoWatchersAreLate(t *testing.T) {
 	InWorld(t, 5, 10000, func(t *testing.T, w *World) {
 		late, _ := lacking(w, followAuthors(w, 30, 800_000), 30*time.Second)
