@@ -141,7 +141,7 @@ func (j *job) meetCutoff(cutoff *posting.Record) {
 	if inRequest && purges && j.unlessDropped(func() error { return j.endIfUntold(cutoff.ID) }) != nil {
 		return
 	}
-	cameFirst := !purges && (inRequest || j.wasOnlineAfter(cutoff.ID))
+	cameFirst := !purges && (inRequest || j.Adopted || j.wasOnlineAfter(cutoff.ID)) // an adopted post is public already
 	// If the disk fails, the next attempt meets it again.
 	_ = j.changeCaution(func(c caution) caution { return c.met(cutoff.ID, cameFirst) })
 }
