@@ -3,6 +3,7 @@ package publish
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -74,10 +75,10 @@ func (j *job) networksVersion() (found *posting.Record, isNews, told bool) {
 		return found, false, found != nil || completeness.IsWhole()
 	}
 	known := posting.Merge(found, j.beforeOwnEdits(j.newestFormer(nil)))
-	trace := j.traceOf(j.ctx, known)
+	trace, told := j.traceOf(j.ctx, known)
 	isNews = trace != nil && trace.Supersedes(known) && !j.displaces(trace.Raw)
 	isHidden := isNews && trace.IsRetraction()
-	return posting.Merge(found, trace), isNews, !isHidden || !completeness.Waits()
+	return posting.Merge(found, trace), isNews, told && (!isHidden || !completeness.Waits())
 }
 
 // beforeOwnEdits returns the version from which this device's pending edits lead to one. They have left no trace yet.
@@ -90,6 +91,16 @@ func (j *job) beforeOwnEdits(version *posting.Record) *posting.Record {
 		version = earlier.base()
 	}
 	return version
+}
+
+// forerunners returns the earlier versions that this device knows. The author's shard may not name them, and the
+// pending edits that would displace them may yet be dropped.
+func (j *job) forerunners() []*posting.Record {
+	versions := []*posting.Record{j.SavedPost(j.record.ID)}
+	for _, other := range j.otherEdits() {
+		versions = append(versions, postsIn(other.first.Former)...)
+	}
+	return slices.DeleteFunc(versions, func(v *posting.Record) bool { return v == nil || !j.record.Supersedes(v) })
 }
 
 // yieldToTrace has the job meet a later version that its terms show. A retraction only says that one lies somewhere.

@@ -16,23 +16,27 @@ import (
 // no other version, counts only once the terms have been heard.
 
 // traceOf returns what a post's terms hold under its id, or nil. A later version leaves its trace at every one.
-func (p *Publisher) traceOf(ctx context.Context, post *posting.Record) *posting.Record {
+// told is false if a term that could tell has not answered. One with a gap of its own is not waited for.
+func (p *Publisher) traceOf(ctx context.Context, post *posting.Record) (trace *posting.Record, told bool) {
 	if post == nil || post.Kind != posting.Post {
-		return nil
+		return nil, true
 	}
+	told = true
 	for _, term := range shard.TermsOf(post)[1:] {
-		if found, sure := p.Find(ctx, term.Shard, post.ID); found != nil && (sure || found.Sum != post.Sum) {
-			return found
+		found, completeness := p.Locate(ctx, term.Shard, post.ID)
+		if found != nil && (!completeness.Waits() || found.Sum != post.Sum) {
+			return found, true
 		}
+		told = told && (!completeness.Waits() || completeness.Gap().Kind != wire.NoGap)
 	}
-	return nil
+	return nil, told
 }
 
 // strayVersions returns the versions of a record that lie anywhere, unless a term shows that known is the newest.
 func (p *Publisher) strayVersions(
 	ctx context.Context, author posting.Key, id posting.ID, known *posting.Record,
 ) ([]*posting.Record, error) {
-	if trace := p.traceOf(ctx, known); trace != nil && trace.Sum == known.Sum {
+	if trace, _ := p.traceOf(ctx, known); trace != nil && trace.Sum == known.Sum {
 		return nil, nil
 	}
 	return p.seek(ctx, wire.Seek{Author: author, Low: id, High: id})
@@ -45,12 +49,17 @@ func (j *job) withStrays(r report) report {
 	switch {
 	case j.sought || j.isDuty() || !deletes && !subject.IsRemoval():
 		return r
-	case deletes && errors.Is(r.err, errInDoubt) && j.isOutdated():
-		return j.seekVersions(r, nil)
-	case !j.heardOfLoss:
-		return r
 	case !deletes:
 		content = shard.People
+	case errors.Is(r.err, errInDoubt):
+		if isOutdated, told := j.isOutdated(); !told {
+			return report{err: errAgain}
+		} else if isOutdated {
+			return j.seekVersions(r, nil)
+		}
+	}
+	if !j.heardOfLoss {
+		return r
 	}
 	held, completeness := j.Locate(j.ctx, shard.Author(subject.Author, content), subject.ID)
 	if completeness.Waits() {
@@ -64,10 +73,26 @@ func (j *job) withStrays(r report) report {
 
 // isOutdated reports whether a delete's post has an edit that the job does not know. Under a flag nothing less is
 // reason to ask the ring, since that waits for the flag's end.
-func (j *job) isOutdated() bool {
-	known := j.newestFormer(nil)
-	trace := j.traceOf(j.ctx, known)
-	return trace != nil && !trace.IsDelete() && trace.Supersedes(known)
+func (j *job) isOutdated() (is, told bool) {
+	formers, told := postsIn(j.Former), true
+	for _, known := range formers { // the newest may never have left this device
+		trace, sure := j.traceOf(j.ctx, known)
+		isKnown := func(former *posting.Record) bool { return former.Revision == trace.Revision }
+		if trace != nil && !trace.IsDelete() && trace.Supersedes(known) && !slices.ContainsFunc(formers, isKnown) {
+			return true, true
+		}
+		told = told && sure
+	}
+	return false, told
+}
+
+func postsIn(raws [][]byte) (posts []*posting.Record) {
+	for _, raw := range raws {
+		if post, err := posting.Parse(raw); err == nil && post.Kind == posting.Post {
+			posts = append(posts, post)
+		}
+	}
+	return posts
 }
 
 func (j *job) seekVersions(r report, known *posting.Record) report {
@@ -87,10 +112,8 @@ func (j *job) newestFormer(other *posting.Record) (newest *posting.Record) {
 	if other != nil && other.Kind == posting.Post {
 		newest = other
 	}
-	for _, raw := range j.Former {
-		if former, err := posting.Parse(raw); err == nil && former.Kind == posting.Post {
-			newest = posting.Merge(newest, former)
-		}
+	for _, former := range postsIn(j.Former) {
+		newest = posting.Merge(newest, former)
 	}
 	return newest
 }

@@ -28,15 +28,17 @@ const shardHolders = 7
 
 // beforeALoss has as give the author on a device.
 func beforeALoss(t *testing.T, as func(*Peer) api.Peer, test func(*testing.T, *lostShard)) {
-	InWorld(t, 16, 100, func(t *testing.T, w *World) {
-		l := &lostShard{World: w, members: slices.Clone(w.Peers), phone: w.Phone()}
-		l.laptop = w.LaptopOf(l.phone)
-		sortFromHomeOf(keyOf(w, as(l.phone)), l.members)
-		l.words = slices.DeleteFunc(Numbered("word", 200), func(word string) bool {
-			return !l.survives(shard.Word(word).Shard)
-		})
-		test(t, l)
+	InWorld(t, 16, 100, func(t *testing.T, w *World) { test(t, newLostShard(w, as)) })
+}
+
+func newLostShard(w *World, as func(*Peer) api.Peer) *lostShard {
+	l := &lostShard{World: w, members: slices.Clone(w.Peers), phone: w.Phone()}
+	l.laptop = w.LaptopOf(l.phone)
+	sortFromHomeOf(keyOf(w, as(l.phone)), l.members)
+	l.words = slices.DeleteFunc(Numbered("word", 200), func(word string) bool {
+		return !l.survives(shard.Word(word).Shard)
 	})
+	return l
 }
 
 func (l *lostShard) survives(s shard.Shard) bool {

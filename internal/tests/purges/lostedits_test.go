@@ -2,11 +2,16 @@ package purges_test
 
 import (
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/data/shard"
 	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 func TestAnOfflineEditLosesToLaterWritesThatItsShardHasLost(t *testing.T) {
@@ -94,6 +99,79 @@ func TestAnEditMeetsWhatFollowedARewordingThatItsShardHasLost(t *testing.T) {
 				} else {
 					l.ExpectShown(added, post[reworded], post[extended])
 					l.ExpectShown(last, post[overtaken])
+				}
+			})
+		})
+	}
+}
+
+func TestAnEditUnderAFlagWaitsForItsOldWordToAnswer(t *testing.T) {
+	InWorld(t, 16, 100, func(_ *testing.T, w *World) {
+		var silent atomic.Pointer[shard.Shard]
+		w.InterceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
+			read, _ := request.(wire.Request[wire.Read])
+			if word := silent.Load(); word != nil && *word == read.Body.Shard {
+				time.Sleep(time.Minute)
+			}
+			return next()
+		})
+		l := newLostShard(w, member)
+		old, added := l.words[0], l.words[1]
+		post := l.Save(l.laptop, api.Draft{Text: old})
+		l.delete(l.phone, post.ID)
+		l.kill(l.phone)
+		time.Sleep(time.Minute)
+		silent.Store(new(shard.Word(old).Shard))
+		_, _ = l.laptop.Edit(l.Ctx, post.ID, api.Edit{Text: added})
+		time.Sleep(2 * Due)
+		silent.Store(nil)
+		time.Sleep(time.Minute)
+		l.ExpectShown(added)
+	})
+}
+
+// E is an edit that the laptop makes offline, X its delete, and p an edit that the phone saves, which keeps one word.
+func TestOfflineWritesInARowLeaveNoOldTextAfterALoss(t *testing.T) {
+	for _, comesBackFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("under the flag ", comesBackFirst), func(t *testing.T) {
+			beforeALoss(t, member, func(t *testing.T, l *lostShard) {
+				shapes, ids, texts := strings.Fields("EE EEE EX pX EpX pEX pEE"), map[string]string{}, map[string][]string{}
+				next := func(shape string) (word string) {
+					word, l.words = l.words[0], l.words[1:]
+					texts[shape] = append(texts[shape], word)
+					return word
+				}
+				for _, shape := range shapes {
+					ids[shape] = l.Save(l.laptop, api.Draft{Text: next(shape)}).ID
+				}
+				Offline(l.laptop, true)
+				for _, shape := range shapes {
+					for _, step := range shape {
+						switch step {
+						case 'E':
+							Must(l.laptop.Edit(l.Ctx, ids[shape], api.Edit{Text: next(shape)}))
+						case 'p':
+							Must(l.phone.Edit(l.Ctx, ids[shape], api.Edit{Text: next(shape) + " " + texts[shape][0]}))
+						default:
+							Must(l.laptop.Delete(l.Ctx, ids[shape], ""))
+						}
+					}
+				}
+				l.kill(l.phone)
+				if Offline(l.laptop, !comesBackFirst); comesBackFirst {
+					time.Sleep(time.Minute)
+				}
+				l.AcceptLoss(l.members[shardHolders:])
+				Offline(l.laptop, false)
+				l.Drain(l.laptop)
+				time.Sleep(Due)
+				for _, shape := range shapes {
+					for i, word := range texts[shape] {
+						stays := i == len(texts[shape])-1 && !strings.HasSuffix(shape, "X")
+						if shows := len(l.FindAll(l.laptop, word, 1)) > 0; shows != stays {
+							t.Errorf("after %s, text %d shows: %t", shape, i, shows)
+						}
+					}
 				}
 			})
 		})
