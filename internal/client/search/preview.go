@@ -5,7 +5,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // A read that has a quorum goes on for up to some round trips: it hears the other holders, and fetches the records that
@@ -17,7 +16,7 @@ type preview struct {
 	responders []peerid.ID
 	// handovers are those that a quorum shows.
 	handovers []shard.Handover
-	// scanned and listed count the records that a page has looked at, and has.
+	// scanned and listed are the middle ones of the pages' counts, so that no one liar chooses them.
 	scanned, listed int
 }
 
@@ -28,8 +27,13 @@ func (g *gather) preview() (preview, bool) {
 	if !g.Convincing(sure, len(answers)) {
 		return preview{}, false
 	}
-	listed := middle(sure, func(page *wire.Page) int { return len(page.Listed) })
-	seen := preview{responders: respondersOf(sure), scanned: middle(sure, scannedIn), listed: listed}
+	scanned, listed := make([]int, len(sure)), make([]int, len(sure))
+	for i, a := range sure {
+		scanned[i], listed[i] = int(a.Body.Scanned), len(a.Body.Listed)
+	}
+	slices.Sort(scanned)
+	slices.Sort(listed)
+	seen := preview{responders: respondersOf(sure), scanned: scanned[len(sure)/2], listed: listed[len(sure)/2]}
 	for h, n := range g.handoversShown(sure, g.read.Low) {
 		if n >= g.Needs() {
 			seen.handovers = append(seen.handovers, h)
@@ -44,17 +48,14 @@ func (p *progress) previewer(src *source) func(*gather, pageEvent) {
 	if !isPlain || !src.first && !src.shard.IsLane() {
 		return nil
 	}
-	var last preview
+	shown := false
 	return func(g *gather, e pageEvent) {
-		if last.from != nil && e.Result == nil {
+		// After the first, only a lane's records are news: they may fill the page.
+		if shown && (src.first || e.Result == nil || len(e.Result.Reply.Body.Records) == 0) {
 			return
 		}
-		// After the first, the news is a hand-over that a liar had left out, or a lane's records, which may fill the page.
-		seen, ok := g.preview()
-		bringsRecords := !src.first && e.Result != nil && len(e.Result.Reply.Body.Records) > 0
-		if ok && (last.from == nil || len(seen.handovers) > len(last.handovers) || bringsRecords) {
-			seen.from = src
-			last = seen
+		if seen, ok := g.preview(); ok {
+			seen.from, shown = src, true
 			p.previews.Put(seen)
 		}
 	}

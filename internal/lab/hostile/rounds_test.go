@@ -113,54 +113,22 @@ func TestAChildIsReadWhileItsHomeStillOwesARecord(t *testing.T) {
 	})
 }
 
-// plantChildren gives the word n children with a post each, and returns their ids. All its shards seem full.
-func (w *world) plantChildren(n int) (ids []string) {
-	for i := range n {
-		h := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(-time.Duration(i+1)*time.Hour)), 34)}
-		w.plant(w.holdersOf(wordShard()), shard.Entry{Shard: wordShard(), Handover: h})
-		ids = append(ids, w.plantInChildren(h, 1)...)
-	}
-	seemFull := onPages(func(_ *agent, _ *wire.Read, page *wire.Page) { page.Scanned = shard.SmallCapacity })
-	w.corruptSlowly(w.members, seemFull)
-	return ids
-}
-
-func isOfChild(read wire.Read) bool { return read.Shard != wordShard() }
-
 // Of several children, one is sure to have too few replicas awake.
 func TestAFewChildrenAreAskedOfAllTheirHoldersAtOnce(t *testing.T) {
-	for name, liars := range map[string]int{"honest": 0, "beside a liar who has looked at nothing": 1} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, 16, func(w *world) {
-				holders, isOfHome := w.holdersOf(wordShard()), func(read *wire.Read) bool { return !isOfChild(*read) }
-				w.corrupt(holders[:liars], onPagesOf(wordShard(), func(page *wire.Page) { *page = wire.Page{} }))
-				w.corruptSlowly(holders[ring.Quorum:], delayReadsThat(isOfHome, 4*honestDelay))
-				log, ids := w.logAsking(), w.plantChildren(6)
-				w.start()
-				w.expectOnce(word, ids...)
-				reads := log.readsThat(isOfChild)
-				if len(reads) < 6*overlay.RoutePeers || reads[6*overlay.RoutePeers-1].at.Sub(reads[0].at) > 4*honestDelay {
-					w.Errorf("%d holders were asked, in %v", len(reads), reads[len(reads)-1].at.Sub(reads[0].at))
-				}
-			})
-		})
-	}
-}
-
-func TestChildrenWithFewerMatchesThanTheirHomeTakeTwoWaves(t *testing.T) {
 	simulate(t, 16, func(w *world) {
 		log := w.logAsking()
 		var ids []string
-		for i := range 12 {
-			ids = append(ids, w.plantPost(word, time.Duration(i+1)*time.Minute).ID.String())
+		for i := range 6 {
+			h := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(-time.Duration(i+1)*time.Hour)), 34)}
+			w.plant(w.holdersOf(wordShard()), shard.Entry{Shard: wordShard(), Handover: h})
+			ids = append(ids, w.plantInChildren(h, 1)...)
 		}
-		ids = append(ids, w.plantChildren(8)...)
-		slowChildren := delayReadsThat(func(read *wire.Read) bool { return isOfChild(*read) }, 100*time.Millisecond)
-		w.corruptSlowly(w.members, slowChildren)
+		w.corruptSlowly(w.members, onPagesOf(wordShard(), func(page *wire.Page) { page.Scanned = shard.SmallCapacity }))
 		w.start()
 		w.expectOnce(word, ids...)
-		if reads := log.readsThat(isOfChild); reads[len(reads)-1].at.Sub(reads[0].at) > 500*time.Millisecond {
-			w.Errorf("the last child was asked %v after the first", reads[len(reads)-1].at.Sub(reads[0].at))
+		reads := log.readsThat(func(read wire.Read) bool { return read.Shard != wordShard() })
+		if len(reads) < 6*overlay.RoutePeers || reads[6*overlay.RoutePeers-1].at.Sub(reads[0].at) > 4*honestDelay {
+			w.Errorf("%d holders were asked, in %v", len(reads), reads[len(reads)-1].at.Sub(reads[0].at))
 		}
 	})
 }
