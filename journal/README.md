@@ -13,6 +13,7 @@ Before choosing what to speed up, read [where-the-time-goes](measurements/where-
 - [read-path](decisions/read-path.md): a read as a pure function, and what each hedge gains. *Partly replaced* by [reads-ahead](decisions/reads-ahead.md): forwarding.
 - [hedging](decisions/hedging.md): the rarest term or all; fixed or learned delays. *Partly replaced* by [reads-ahead](decisions/reads-ahead.md): forwarding.
 - [wide-rivals](decisions/wide-rivals.md): three rules for a second term with lanes, none kept.
+- [fewer-rounds](decisions/fewer-rounds.md): the least rounds of a search for several terms, and what took more.
 - [rare-words](decisions/rare-words.md): what the slowest reads of one shard wait for.
 - [map-of-heavy-terms](decisions/map-of-heavy-terms.md): how a reader knows its rarest term, and its lanes.
 - [sieves](decisions/sieves.md): filtering a large shard.
