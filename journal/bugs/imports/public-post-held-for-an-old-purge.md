@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAPublicPostThatIsSentAgainIsNotHeldForAnEarlierPurge`.
+**Test.** `TestAPublicPostThatIsSentAgainIsNotHeldForAnEarlierPurge`. The tester's script passes too.

@@ -10,4 +10,4 @@
 
 **Cost.** Under a flag or a loss, an edit or delete waits for a silent old word before it goes out, and not only before it is `saved`.
 
-**Test.** `TestAnEditUnderAFlagWaitsForItsOldWordToAnswer`. None shows the delete's case.
+**Test.** `TestAnEditUnderAFlagWaitsForItsOldWordToAnswer`. The tester's script passes too. None shows the delete's case.

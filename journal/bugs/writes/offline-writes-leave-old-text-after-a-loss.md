@@ -13,6 +13,6 @@ The delete looked for an unknown edit under the words of its newest version, whi
 **Fix.** An edit that has met a loss or a doubt also displaces the device's saved version, and those that its other pending edits were made from. A delete asks the words of every version that it knows.
 Letting every edit carry all of its forerunners would do too, but a long row of offline edits would then cost its square with no loss at all.
 
-**Cost.** Under a flag, a read for each version that a delete has replaced.
+**Cost.** Under a flag, a read for each version that a delete has replaced. A delete that finds another device's edit that way waits for the flag's end, as one without an edit of its own always did.
 
-**Test.** `TestOfflineWritesInARowLeaveNoOldTextAfterALoss`, with seven sequences, under the flag and after it.
+**Test.** `TestOfflineWritesInARowLeaveNoOldTextAfterALoss`, with seven sequences, under the flag and after it. The tester's script passes too.
