@@ -38,9 +38,12 @@ func (c *Canvass[T]) askAgain() {
 	}
 }
 
-// mayInsist reports whether a read has a quorum. Its further requests then go before the crowd's, since its pages
-// would be wasted without them. Those may also all be from liars, who are never busy.
-func (c *Canvass[T]) mayInsist() bool { return c.Records != nil && len(c.Answers()) >= c.Needs() }
+// mayInsist reports whether a read has a quorum, or as many pages and few refusals. Its further requests then go
+// before the crowd's, since its pages would be wasted without them. Those may also be from liars, who are never busy.
+func (c *Canvass[T]) mayInsist() bool {
+	needs := c.Needs()
+	return c.Records != nil && (len(c.Answers()) >= needs || len(c.OfHolders()) >= needs && !c.MostlyRefused())
+}
 
 // MostlyRefused reports whether a quorum's worth of holders have only said that they are busy.
 func (t *Tally[T]) MostlyRefused() bool {
