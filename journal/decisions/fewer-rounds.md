@@ -71,8 +71,10 @@ The bold figures got worse, and each rests on a dozen searches or fewer. The slo
 
 ## What failed
 
-- **Sizing a wave of children better** (removed). One liar's empty page has the first child read alone, since the reader goes by the least count of records. Matches that are all in the home cause up to four waves. The median count, and the children's own rate of matches, cured both in tests.
+- **Sizing a wave of children better** (ded0d219, removed). One liar's empty page has the first child read alone, since the reader goes by the least count of records. Matches that are all in the home cause up to four waves. The median count, and the children's own rate of matches, cured both in tests.
   In D, 2.9, 2.3 and 2.0% of searches took over 400 ms without, and 2.1, 2.0 and 2.8% with, for 4% more bytes.
+- **Drawing the sample of lanes from the map's width first** (not committed). A contact's greater width has it drawn anew, among lanes that may be empty, invented or not yet looked up.
+  In C, while shortage still doubled widths, the tag and a word had a median of 196 ms without and 197 with. 0.9, 3.5 and 0% of them took over 400 ms without, and 0.9, 1.0 and 1.0% with.
 - **Previews in a scan with a ration.** A search by authors counts its reads of a word, and gave the word up before its home had answered.
 
 ## Not built
