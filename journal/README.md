@@ -38,6 +38,7 @@ Measurements of earlier code: [tail](measurements/tail.md), [cheaper-searches](m
 - [signed-pages](decisions/signed-pages.md): pages that no relay need be believed for.
 - [hot-pages-without-votes](decisions/hot-pages-without-votes.md): a hot page while three holders are away, and in a flare's first seconds.
 - [onset-of-a-flare](decisions/onset-of-a-flare.md): a flare's first page leaves before its crowd has filled the holders' links.
+- [reads-of-many-lanes](decisions/reads-of-many-lanes.md): what a page of 64 lanes costs, and how a cold tree of relays makes one in time.
 - [shard-size](decisions/shard-size.md): how large a shard and how busy a lane should be.
 - [lanes-that-last](decisions/lanes-that-last.md): a width for each epoch, at places that anyone can compute.
 - [reading-beside-lanes](decisions/reading-beside-lanes.md): which reads a search of a term with lanes can spare.

@@ -330,7 +330,7 @@ Its five replicas were honest, awake and agreed on their set. Each had often not
 Its first replica stored 1,240 small records a second long after the traffic. [Those were probably the flooders' profiles](../bugs/load/stray-profiles-stop-a-range.md).
 
 **The first searches after the silence.** In four of the five that the report shows, the query was `the` or `a` alone. The reader's first calls came back after about 950 ms, and its relays were silent or busy for as long.
-It turned to the holders after 1,140 ms of its 1,250, or never. The fifth was for one millisecond of the event's word, over its lanes. [Both are open](../bugs/load/first-searches-after-a-silence.md).
+It turned to the holders after 1,140 ms of its 1,250, or never. The fifth was for one millisecond of the event's word, over its lanes. [Both were open then](../bugs/load/first-searches-after-a-silence.md).
 
 **What went wrong with the run.** We gave it 5,000 peers a machine, where the last had 3,300. The fullest held 24 GB under a limit of 27 GiB, spent 59% of one sample on garbage collection, and slowed the common clock 80 times.
 We raised the limit to 30 GiB in the running processes as the traffic ended. One machine also lost up to 62% of its processor time to its host. Thirty machines would have cost less. A peer holds 4 MB.

@@ -1,6 +1,6 @@
 # The first searches for a word with silent lanes lack its posts
 
-**Open.** **Found by** the audit of a storm of 100,000 peers (seed 9611, at a61ae365).
+**Fixed** in small networks, and no large run has checked that. **Found by** the audit of a storm of 100,000 peers (seed 9611, at a61ae365).
 
 **How it shows.** 15 flagged answers lacked a saved post, 56 s after the traffic and with every fault healed. That breaks promise 1. None lacked one without a flag.
 The report explains five. Four are first pages of "the" or "a", from the audit's first 200 ms. The fifth asks for one millisecond of a word with 64 lanes.
@@ -22,18 +22,36 @@ A reader with no sure page gives up at 1,250 ms. In the storm, relays that were 
 **4. Reading 64 lanes oneself can take too long as well.** The fifth reader used no relay. It began 320 lookups at 131 ms, and their answers came until about 900 ms. It began 480 more meanwhile, of which none was answered; the record does not say how many left its queue.
 Its reads were then answered in order, one every 8 ms, and two thirds never were. That is the pace of 1 kB a request at 1 Mbit/s, so its own upload seems to be the limit. A holder's vote makes the same reads, which would explain cause 2.
 
+That guess was half right. Links carry 5 Mbit/s, and a request is 0.2 to 0.3 kB. Both of that reader's paces are about 50 kB a second, which is what a peer has while it repays a debt of upload. So it had probably spent its credit, which two such reads did.
+
+## Fix
+
+[Reads of many lanes](../../decisions/reads-of-many-lanes.md) has each change's gain, and what was weighed.
+
+| Cause | Cure |
+|---|---|
+| 4 | A read no longer hedges against its own link's queue, which halves its upload. Most contacts send only a hash of their route. |
+| 2 | A waking root has the holders vote while it samples the lanes. A reader that two contacts send to relays waits until its deadline. |
+| 3 | Left as it is, since relays now have a page long before a reader could make one. But a reader that the lanes turn away now asks for relays too. |
+| 1 | Left. A contact among 400,000 peers sees one search in 130, so 12 a second are one lookup in 11 s. It cannot tell that from silence within 9.5 s. A cold tree is also as quick now as a read of all lanes. |
+
+**Left.** A query with dates has no relays. In the second test, 1 to 9 of the 90 such queries still lack their post, and are flagged; 21 did before. Some members hold eleven of the lanes there, and in a large network hardly any holds two.
+By calculation, a reader that has no credit left still needs over 1.75 s for 64 lanes and a query with dates.
+
 ## Tests
 
-Both are expected failures in `internal/lab/hostile`, with 64 lanes and 15 readers.
+Both were expected failures in `internal/lab/hostile`, with 64 lanes and 15 readers.
 
-| Test | Lack a post, seeds 1 and 2 | What stands in for size |
+| Test | Lacked a post, seeds 1 and 2 | What stands in for size |
 |---|--:|---|
-| `TestReadersWaitForRelaysThatHaveGoneCold`: 280 members, 35 searches, 31 s of silence | 15, 11 | The holders are far away. With usual links all 15 answers are whole. |
-| `TestKnownBugDifferentQueriesAtOnceSwampSilentLanes`: 160 members, 90 other queries at once | 13, 14 | Members hold about two lanes each, so they are busier than in the storm. |
+| `TestReadersWaitForRelaysThatHaveGoneCold`: 280 members, 35 searches, 31 s of silence | 15, 11 | The holders are far away. With usual links all 15 answers were whole. |
+| `TestFirstPagesLackNothingBesideManyQueriesOfSilentLanes`: 160 members, 90 other queries at once | 13, 14 | Members hold about two lanes each, so they are busier than in the storm. |
 
-The second shows that reading the lanes is no safe way out. It has not been shown to fail for the fifth reader's reason, and 600 members with 48 lanes did not fail.
+Both now pass on seeds 1 to 16. Those share one ring, so the second's workload was also run on three others, once each, and passed.
+The first test's holders remember the lanes' routes, which the storm's did not. So we also sent 100 readers within 0.4 s to holders that had never voted and had to look every lane up.
+With the storm's delays the slowest took 1,004 ms, where it had taken 1,320 and two had lacked posts. With all seven holders far away it took 1,682 ms, which leaves little time. Those are one run each.
 
-## Attempts
+## Earlier attempts
 
 One run each, unless it says otherwise. None is kept.
 
@@ -44,9 +62,3 @@ One run each, unless it says otherwise. None is kept.
 | A reader gives up at 1,450 ms, or at 1,750 | In two runs of the first test, 0 and 12 lack a post at 1,450 ms, and none at 1,750. | The storm's tree had no page 1,450 ms after its first reader began, so the shorter wait is too short. Both hold every stuck search for longer, and neither was tried under load. |
 
 **Wrong guess:** that a tree is cold after 10 s. Silences of 11 to 23 s, among 160 and 240 members, still got pages in about 200 ms.
-
-## What to try next
-
-1. Make a read of many lanes cheap, since readers and votes both need it. Count the bytes of one among 100,000 peers first. Look at the padding of requests whose pages will be nearly empty, and at lookups that ask more contacts while the first are still in the peer's own queue.
-2. Let a reader whose relays hold its requests wait until the search's deadline, and leave the other stuck searches as they are.
-3. Have a root that wakes with lanes and no page poll the holders while it samples the lanes, not afterwards. That is part of the 440 ms.
