@@ -46,6 +46,7 @@ Measurements of earlier code: [tail](measurements/tail.md), [cheaper-searches](m
 - [scheduler](decisions/scheduler.md): one owner for the upload, and why queues lost.
 - [congestion](decisions/congestion.md): one measure of shortage, and a pace for writers.
 - [shedding-together](decisions/shedding-together.md): recovering from a deep queue.
+- [swamped-sets](decisions/swamped-sets.md): whom a word's holders serve when they cannot serve all, and with how few bytes.
 - [overload](decisions/overload.md): the first ways of living within the budget. *Partly replaced* by [scheduler](decisions/scheduler.md): the buckets and their levels.
 
 Also: [relays-in-one-round-trip](decisions/relays-in-one-round-trip.md).

@@ -63,6 +63,8 @@ This was `tail-deep --for 20s` with rungs of two and three million added to `wor
 
 ## A set's readers: tried, and removed
 
+[A later design](../decisions/swamped-sets.md) was kept.
+
 Relays cannot merge `love -x1`, `love -x2` and so on, so every such search reaches the seven holders. The lab got a surge whose searches are `distinctQuery("love", "")`, at 30, 100, 300 and 1,000 a second on 400 peers at 0.2x.
 The set is whole again in the second after the load ends. Meanwhile it sends all that it may, and serves almost nobody:
 

@@ -11,6 +11,9 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	"github.com/murmur-search/murmur/internal/net/transport"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // plantUsualPosts gives the word's holders over a page of posts of the usual length, and returns the first page.
@@ -72,5 +75,21 @@ func TestFourLiarsHideNothingFromTheReadersThatASwampedSetRefuses(t *testing.T) 
 		w.corrupt(w.holdersOf(wordShard())[:4], emptyPages())
 		w.start()
 		w.swamp(crowd, 90, saved)
+	})
+}
+
+func TestKnownBugFourLiarsHideAPostBesideTwoBusyHolders(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		holders, saved := w.holdersOf(wordShard()), w.plantUsualPosts()
+		w.corrupt(holders[:4], emptyPages())
+		w.corrupt(holders[4:6], []trick{on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+			if read := c.request.Body; read.Shard == wordShard() && read.Limit > 0 && !read.Brief {
+				return wire.Reply[wire.Page]{}, transport.ErrBusy
+			}
+			return c.honest()
+		})})
+		w.ignoreReadsAt(holders[6:])
+		w.start()
+		knownbug.Always(t, func() error { return w.silentlyWrong(saved) })
 	})
 }
