@@ -138,6 +138,7 @@ Also: [exports](decisions/exports.md).
 - [earlier-figures](replaced/earlier-figures.md): runs that no longer describe the product. *Replaced* by [performance](../docs/verify/performance.md).
 - [lab-tail](decisions/lab-tail.md): the slowest searches of a full network, on one machine.
 - [causes-of-the-tail](measurements/causes-of-the-tail.md): what those wait for.
+- [words-and-people](measurements/words-and-people.md): the same for middling words and for people, with later code.
 - [lab-steps](decisions/lab-steps.md): a slowed clock that follows the load.
 - [lab-clock](decisions/lab-clock.md): slowing Go's clock. *Partly replaced* by [lab-steps](decisions/lab-steps.md): the fixed factor and the timetable.
 - [lab-cold](decisions/lab-cold.md): what a small run hides.

@@ -19,6 +19,9 @@ But a reader that had four pages did not wait. Liars could renew a lease and wit
 
 A hot page of four votes had the same gap, since the holders that its reader checks with declined too. That check now always insists.
 
+**Cost** of insisting: none shows in `tail-rare` on three new seeds (7104 to 7106). Pooled, 0.39% of searches took over 360 ms before and 0.34% after, and 0.21 and 0.15% were flagged. The worst seed went from 0.29 to 0.39% over 360 ms.
+It was not measured under overload, where more leases lapse.
+
 **Not examined.** Live searches and outlines beside such liars.
 
 **Tests.** `TestFourLiarsWhoDenyALeaseHideNoHandover`, `TestFourLiarsHideNoPostWhileLeasesLapse`, `TestFourHoldersAndARelayHideNoHotPostWhileLeasesLapse` and the transcript `lapsing`.
