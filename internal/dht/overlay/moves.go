@@ -187,7 +187,8 @@ func (o *Overlay) mayMove(addr netip.AddrPort) bool {
 	if !o.own.member || o.cfg.Rules.Position(peerid.Peer{ID: o.id, Addr: addr}) == o.self.Pos {
 		return true
 	}
-	if !o.baseline().MayLeave(o.clock.Elapsed()) || len(o.moves.checking) > 0 ||
+	// The neighbours' word is seconds old by the time it counts, and they may have evicted another mover since.
+	if !o.baseline().MayLeave(o.clock.Elapsed()) || !o.canSpareOne() || len(o.moves.checking) > 0 ||
 		slices.ContainsFunc(o.ep.Forwardings(), o.goesFirst) {
 		o.moves.sparedFor, o.moves.held = netip.AddrPort{}, true
 		return false
