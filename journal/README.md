@@ -44,6 +44,7 @@ Measurements of earlier code: [tail](measurements/tail.md), [cheaper-searches](m
 - [reading-beside-lanes](decisions/reading-beside-lanes.md): which reads a search of a term with lanes can spare.
 - [folding-lanes](replaced/folding-lanes.md): what becomes of lanes that fall silent. *Replaced* by [lanes-that-last](decisions/lanes-that-last.md).
 - [scheduler](decisions/scheduler.md): one owner for the upload, and why queues lost.
+- [busy-holders](decisions/busy-holders.md): the work that a busy or waking holder leaves to others.
 - [congestion](decisions/congestion.md): one measure of shortage, and a pace for writers.
 - [shedding-together](decisions/shedding-together.md): recovering from a deep queue.
 - [swamped-sets](decisions/swamped-sets.md): whom a word's holders serve when they cannot serve all, and with how few bytes.
