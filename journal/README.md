@@ -40,7 +40,7 @@ Measurements of earlier code: [tail](measurements/tail.md), [cheaper-searches](m
 - [onset-of-a-flare](decisions/onset-of-a-flare.md): a flare's first page leaves before its crowd has filled the holders' links.
 - [reads-of-many-lanes](decisions/reads-of-many-lanes.md): what a page of 64 lanes costs, and how a cold tree of relays makes one in time.
 - [shard-size](decisions/shard-size.md): how large a shard and how busy a lane should be.
-- [lanes-that-last](decisions/lanes-that-last.md): a width for each epoch, at places that anyone can compute.
+- [lanes-that-last](decisions/lanes-that-last.md): a width for each epoch, at places that anyone can compute. *Partly replaced* by [posts-of-busy-words](decisions/posts-of-busy-words.md): more lanes under shortage.
 - [reading-beside-lanes](decisions/reading-beside-lanes.md): which reads a search of a term with lanes can spare.
 - [folding-lanes](replaced/folding-lanes.md): what becomes of lanes that fall silent. *Replaced* by [lanes-that-last](decisions/lanes-that-last.md).
 - [scheduler](decisions/scheduler.md): one owner for the upload, and why queues lost.
@@ -67,6 +67,7 @@ Also: [relays-in-one-round-trip](decisions/relays-in-one-round-trip.md).
 - [strays](decisions/strays.md): deleting what an author's shard has lost, by asking every range.
 - [purges-by-epochs](decisions/purges-by-epochs.md): purges that any holder can apply.
 - [posts-that-fit-a-burst](decisions/posts-that-fit-a-burst.md): what the median post still waited for.
+- [posts-of-busy-words](decisions/posts-of-busy-words.md): a backlog that fed on withheld acknowledgements, and fewer lanes.
 - [limits](measurements/limits.md): where load, long lists and odd traffic break the network.
 - [posts-at-full-size](measurements/posts-at-full-size.md): why posts were slow on 100,000 peers.
 

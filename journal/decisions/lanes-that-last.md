@@ -1,5 +1,7 @@
 # Lanes that last
 
+*Partly replaced* by [posts-of-busy-words](posts-of-busy-words.md): a lane is for 60 posts a second, and shortage adds none.
+
 **Problem.** A hot term got 4, 16, 64 or 256 new lanes every 67 s, at positions that depended on their number. Three things followed.
 
 - Nobody could know where a term's posts were without asking its home, and [further rounds of lookups](../measurements/causes-of-the-tail.md) were two thirds of all searches over 400 ms.
