@@ -27,7 +27,7 @@ All figures are in virtual time. There are three forms:
 - **A lane is for 60 posts a second, and shortage adds none.** It was 40, and 20 under shortage. Every lane gets every read, so that rule doubled the reads of the very words that had too many.
   [The same cut had collapsed before](lanes-that-last.md#upload), when lanes could not acknowledge their posts.
 
-**A slip.** A home opens sixteen lanes at once when it has seen what four take in 3 s. That rose from 480 posts to 720, and it remembers 512, so it never does. The flare's test runs with small shards, and passes.
+**A slip.** A home opens sixteen lanes at once when it has seen what four take in 3 s. That rose from 480 posts to 720, and it remembers 512, so it never did. The flare's test runs with small shards, and passed. A full memory now counts too, and the runs below lack that.
 
 ## The result
 

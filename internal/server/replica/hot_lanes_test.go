@@ -82,3 +82,15 @@ func TestALaneAtItsRateFillsNoShardWithinItsEpoch(t *testing.T) {
 		t.Errorf("it takes %.0f posts", posts)
 	}
 }
+
+func TestAHomeGivesAFlareSixteenLanesWithinHalfASecond(t *testing.T) {
+	const rate = 1500
+	w, now := handover.Heat{Limits: limits}, time.Unix(1e9, 0)
+	for range rate / 2 {
+		now = now.Add(time.Second / rate)
+		w.Note(wire.RefOf(posting.FirstAt(posting.OrderAt(now)), posting.Sum{}), false, now)
+	}
+	if lanes, _ := w.Flare(nil, now); lanes.Width != 16 {
+		t.Errorf("it calls for %d", lanes.Width)
+	}
+}
