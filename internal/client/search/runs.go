@@ -17,7 +17,7 @@ func (g *gather) expandRuns(page *wire.Page) {
 			continue
 		}
 		abridged := &p.Answer.Body
-		if refs := g.runs.Expand(abridged.Refs); len(refs) > len(abridged.Refs) {
+		if refs := g.runs.Expand(abridged.Refs, int(g.read.Limit)+int(g.read.Extra)); len(refs) > len(abridged.Refs) {
 			abridged.Refs, abridged.Listed = refs, append(refs[:len(refs):len(refs)], abridged.Listed[len(abridged.Refs):]...)
 		}
 	}

@@ -50,8 +50,9 @@ func (r Runs) Learn(s Salt, refs Refs) {
 	}
 }
 
-// Expand reverses Abridge as far as it can.
-func (r Runs) Expand(refs Refs) Refs {
+// Expand reverses Abridge as far as it can, unless that makes more references than a page can have.
+// A liar's runs may stand for runs.
+func (r Runs) Expand(refs Refs, most int) Refs {
 	if !slices.ContainsFunc(refs, func(ref Ref) bool { return r[ref] != nil }) {
 		return refs
 	}
@@ -62,6 +63,9 @@ func (r Runs) Expand(refs Refs) Refs {
 		} else {
 			expanded = append(expanded, ref)
 		}
+	}
+	if len(expanded) > most {
+		return refs
 	}
 	return expanded
 }

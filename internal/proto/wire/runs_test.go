@@ -19,7 +19,7 @@ func refsFrom(order uint64, n int) (refs wire.Refs) {
 func expanded(abridged, sent wire.Refs, salt wire.Salt) wire.Refs {
 	runs := wire.Runs{}
 	runs.Learn(salt, sent)
-	return runs.Expand(abridged)
+	return runs.Expand(abridged, 22)
 }
 
 func TestAnAbridgedPageIsExpandedFromOneThatHasOtherNewPosts(t *testing.T) {
@@ -55,5 +55,20 @@ func TestARunIsExpandedOnlyFromItsOwnReferences(t *testing.T) {
 	}
 	if got := expanded(abridged, own, salt+1); !slices.Equal(got, abridged) {
 		t.Error("another read's runs were expanded")
+	}
+}
+
+func TestRunsOfRunsGrowNoLongerThanAPage(t *testing.T) {
+	const salt, most = wire.Salt(1), 32
+	runs, refs := wire.Runs{}, refsFrom(100, 7)
+	for range 6 {
+		runs.Learn(salt, refs)
+		refs = slices.Repeat(salt.Abridge(refs, 100)[:1], 7)
+	}
+	for range 6 {
+		refs = runs.Expand(refs, most)
+	}
+	if len(refs) > most {
+		t.Errorf("7 references have become %d", len(refs))
 	}
 }
