@@ -4,7 +4,7 @@ Each entry tells how one decision was made: the problem, the options with their 
 
 [decisions/](decisions) has the designs in use, [replaced/](replaced) those that went, and [measurements/](measurements) the runs. An entry's design is still in use unless the index, and the entry's first line, say what replaced it. For the main ideas, read
 [what-a-posting-holds](decisions/what-a-posting-holds.md), [routing](decisions/routing.md), [replica-sets](decisions/replica-sets.md), [admission](decisions/admission.md), [hot-terms](decisions/hot-terms.md) and [climbing-to-full-size](measurements/climbing-to-full-size.md).
-Before choosing what to speed up, read [where-the-time-goes](measurements/where-the-time-goes.md), and make its table anew after each big change.
+Before choosing what to speed up, read [where-the-time-goes](measurements/where-the-time-goes.md), and make its table anew after each big change. [shortening-the-tail](measurements/shortening-the-tail.md) has what has been gained since its last.
 
 ## Searching
 

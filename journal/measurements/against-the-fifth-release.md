@@ -5,8 +5,24 @@ Fixes were still being merged, so each part names its own commit. We did not mea
 
 ## The storm
 
-[Performance](../../docs/verify/performance.md#against-the-fifth-release) has the method and the main figures. Each commit ran under its own lab, so a difference may be the lab's too.
+[Performance](../../docs/verify/performance.md#on-4000-peers) has the method. The newer commit had `suggestions=off`, `own-devices=off` and `key-time=0s` to match. Each ran under its own lab, so a difference may be the lab's too.
 The clock was slowed by at most 1.05 in the traffic. No timed search lacked a due post, and every timed post was saved.
+
+| 4,000 peers, seeds 40101 to 40103 | 4df89760 | 6c98ec42 |
+|---|--:|--:|
+| Promises and audit | kept | kept |
+| Silent gaps | none | none |
+| Searches, p50, ms | 139, 138, 137 | 150, 149, 147 |
+| Searches, p99, ms | 390, 408, 373 | 352, 350, 313 |
+| The hot tag, p99, ms | 451, 537, 429 | 300, 258, 280 |
+| Several words, p99, ms | 277, 284, 285 | 313, 316, 300 |
+| Flagged, % | 0.46, 0.43, 0.43 | 0.42, 0.51, 0.31 |
+| Saved, p50, ms | 560, 575, 553 | 538, 549, 527 |
+| Saved, p95, s | 3.8, 3.4, 1.7 | 3.7, 3.7, 1.6 |
+| A search, kB | 44, 47, 44 | 44, 45, 42 |
+| A post, kB | 143, 146, 141 | 145, 148, 141 |
+| Upkeep of a member, kbit/s | 37, 37, 39 | 37, 37, 39 |
+| Processor time of the run, min | 40, 38, 40 | 39, 39, 38 |
 
 | 4,000 peers, seeds 40101 to 40103; p50 / p99, ms | 4df89760 | 6c98ec42 |
 |---|--:|--:|
@@ -32,7 +48,25 @@ The clock was slowed by at most 1.05 in the traffic. No timed search lacked a du
 
 ## The tail
 
-[The benchmark's page](../../docs/verify/tail.md#today) has the classes for b266165d. We started each part with `murmur-lab run tail-PART --seed S`, and pooled them with `murmur-lab tail`.
+This is b266165d.
+
+| | Must reach | Pooled | Seed 40101 | Seed 40102 |
+|---|--:|--:|--:|--:|
+| All searches, p50 / p99, ms | 150 / 380 | 147 / **544** | 146 / 578 | 148 / 530 |
+| One word, p99 | 450 | 414 | 479 | 350 |
+| Several words, p99 | 450 | **676** | 676 | 664 |
+| The hot tag, p99 | 450 | 330 | 334 | 323 |
+| The hot tag and a word, p99 | 450 | **899** | 1,151 | 816 |
+| People, p99 | 450 | **509** | 503 | 517 |
+| One round of lookups | 99% | **91%** | 91% | 91% |
+| Flagged | 0.3% | **0.73%** | 0.79% | 0.66% |
+| A search, kB | 50 | **66** | 65 | 67 |
+| Whole through a million postings | 99% | **83%** | 60 of 65 | 47 of 64 |
+
+2.5% of searches take over 400 ms, and seven in ten of those needed a further round of lookups.
+**Posts of busy words fall behind:** in three of the four runs of `common` and `words`, 1.4 to 5.5% were not yet seen saved when the run ended.
+
+We started each part with `murmur-lab run tail-PART --seed S`, and pooled them with `murmur-lab tail`.
 The earlier peers' figures had other seeds, and two seeds of one peer have differed by 130 ms. So the fall of the pooled p99 from 663 to 544 ms is not a fair pair.
 
 | Rarest word's rank; two seeds | Share, % | p50 / p99, ms | Flagged, % | Lacking a post, % | One round, % | kB |
