@@ -35,6 +35,27 @@ We did not rule out that those two cost the posts something. By that noise, the 
 
 [The storm on 4,000 peers](../../docs/verify/performance.md#on-4000-peers) has few busy words. Its p99 fell by 16 to 23 ms with each of three seeds, and its posts did not change.
 
+## Under load, and on phones
+
+These are short, in virtual time on 600 peers, with seeds 54001 to 54003 and no audit. ebb0a337 and 7555c902 ran in turn, and no answer had a silent gap.
+All have `--mode virtual --set audit=off --set settle=1s`, and the storms `--set suggestions=off --set own-devices=off --set key-time=0s`.
+
+    storm --load 10 --for 12s --set data=10 --set warmup=8s --set lead-in=3s
+    storm --load 20 --for 6s --set data=2 --set warmup=6s --set lead-in=2s --set event-from=1s
+    phones --load 1 --for 40s --set data=10 --set warmup=15s --set lead-in=5s
+
+| | ebb0a337 | 7555c902 |
+|---|--:|--:|
+| Ten times the load: p99, ms | 1,150, 728, 1,150 | 792, 485, 664 |
+| Flagged, of 5,500 | 136, 41, 117 | 99, 26, 53 |
+| Posts, p50, s | 3.3, 0.73, 1.3 | 1.1, 0.60, 0.95 |
+| Twenty times: flagged, of 5,500 | 2,358, 1,116, 1,274 | 1,831, 550, 1,011 |
+| Phones: p50, ms | 149, 145, 162 | 142, 143, 160 |
+| Flagged, of 1,850 | 34, 20, 101 | **36, 21, 117** |
+| Lacking a due post | 9, 10, 20 | **13, 9, 22** |
+
+**Phones flag a little more with every seed,** which we did not trace.
+
 ## Each change
 
 Each entry has its own runs. They were made side by side, on different commits, so the gains do not add up.
@@ -60,10 +81,12 @@ All of the gain is in further rounds. A search is counted under the first cause 
 
 - **A p99 of 360 ms** needs the second round gone. Most of what is left of it reads a word's older ranges, which [only its home knows](words-and-people.md#words). The map would have to carry them.
 - **The hot tag and a word** has half as many searches over 400 ms, 4.5% of its own and not 8.4. But 1.15% are still flagged, where 1.35% were, and a search that gives up takes over a second. So its p99 will not move until those go.
-  In one run of the old peer [most had met a refusal](../decisions/swamped-sets.md#what-stands-in-the-way). We did not read them for the new one.
+  In `common` at 549da953, seeds 51001 and 51002 flagged 39 of 1,378. 37 of those had met a refusal, and 11 came in the flare's first 1.6 s. In the two stuck ones that we read, several holders were busy and one was asleep, and the reader's further tries came half a second apart.
+  So it is still [the wall of one set's upload](../decisions/swamped-sets.md#what-stands-in-the-way), and no matter of rounds.
 - **Posts** wait while any of their twenty sets has no quorum, which lasts up to 15 s. [A detour to the home](../decisions/posts-of-busy-words.md#no-detour-to-the-home) would help the lanes among those, and was not made safe.
 
 ## What it cost
 
 Testers found [a crash](../bugs/hostile-peers/declined-page-crashes-reader.md) and [a way to fill a reader's memory](../bugs/hostile-peers/nested-runs-fill-readers-memory.md) in the abridged references, within the hour. Both are fixed.
 A search whose advised relays are all dead now ends at 1.75 s, not 1.25.
+The peer grew by 1,400 lines, bug fixes included, and [the hot tag's newest result](../bugs/load/idle-relays-serve-old-pages.md) may be older at the p99.
