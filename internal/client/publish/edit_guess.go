@@ -188,9 +188,6 @@ func (j *job) holdIfContested(r report) report {
 		}
 		versions = append([]*posting.Record{found}, r.met...)
 	}
-	if r.err == nil && j.mayBeOutdated() {
-		r.met = slices.Concat(r.met, j.forerunners())
-	}
 	i := slices.IndexFunc(versions, j.isContestedBy)
 	if i < 0 || !j.mayBeContested() {
 		return r

@@ -93,14 +93,19 @@ func (j *job) beforeOwnEdits(version *posting.Record) *posting.Record {
 	return version
 }
 
-// forerunners returns the earlier versions that this device knows. The author's shard may not name them, and the
-// pending edits that would displace them may yet be dropped.
-func (j *job) forerunners() []*posting.Record {
+// withForerunners adds the earlier versions that this device knows. The author's shard may not name them, and the
+// pending edits that would displace them may yet be dropped. It comes last, since mayBeLost must not see them.
+func (j *job) withForerunners(r report) report {
+	if r.err != nil || j.Sent || j.Adopted || j.isDuty() || !j.mayBeOutdated() {
+		return r
+	}
 	versions := []*posting.Record{j.SavedPost(j.record.ID)}
 	for _, other := range j.otherEdits() {
 		versions = append(versions, postsIn(other.first.Former)...)
 	}
-	return slices.DeleteFunc(versions, func(v *posting.Record) bool { return v == nil || !j.record.Supersedes(v) })
+	versions = slices.DeleteFunc(versions, func(v *posting.Record) bool { return v == nil || !j.record.Supersedes(v) })
+	r.met = slices.Concat(r.met, versions)
+	return r
 }
 
 // yieldToTrace has the job meet a later version that its terms show. A retraction only says that one lies somewhere.

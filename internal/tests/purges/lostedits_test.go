@@ -2,6 +2,7 @@ package purges_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -176,4 +177,26 @@ func TestOfflineWritesInARowLeaveNoOldTextAfterALoss(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnEditMeetsADeleteThatOnlyItsOwnWordsStillHold(t *testing.T) {
+	beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
+		typos := Numbered("typo", 20_000)
+		isLost := func(word string) bool { // its holders are the author's
+			at := shard.Word(word).Shard.Position()
+			return l.members[0].PlaceFrom(at) < l.members[len(l.members)-1].PlaceFrom(at)
+		}
+		typo, corrected, added := typos[slices.IndexFunc(typos, isLost)], l.words[0], l.words[1]
+		post := l.Save(l.laptop, api.Draft{Text: typo})
+		time.Sleep(2 * time.Minute) // for the laptop's rechecks
+		Must(l.phone.Edit(l.Ctx, post.ID, api.Edit{Text: corrected}))
+		l.delete(l.phone, post.ID)
+		l.kill(l.phone)
+		l.AcceptLoss(l.members[shardHolders:])
+		Offline(l.laptop, true)
+		Must(l.laptop.Edit(l.Ctx, post.ID, api.Edit{Text: corrected + " " + added}))
+		Offline(l.laptop, false)
+		time.Sleep(time.Minute)
+		l.ExpectShown(added)
+	})
 }
