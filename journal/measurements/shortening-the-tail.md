@@ -50,10 +50,12 @@ All have `--mode virtual --set audit=off --set settle=1s`, and the storms `--set
 | Flagged, of 5,500 | 136, 41, 117 | 99, 26, 53 |
 | Posts, p50, s | 3.3, 0.73, 1.3 | 1.1, 0.60, 0.95 |
 | Twenty times: flagged, of 5,500 | 2,358, 1,116, 1,274 | 1,831, 550, 1,011 |
+| The same on 2,000 peers, seeds 55001 to 55003: flagged, of 18,400 | 6,943, 8,793, 5,736 | 5,193, 6,541, 3,632 |
 | Phones: p50, ms | 149, 145, 162 | 142, 143, 160 |
 | Flagged, of 1,850 | 34, 20, 101 | **36, 21, 117** |
 | Lacking a due post | 9, 10, 20 | **13, 9, 22** |
 
+At twenty times, most posts were not seen saved within the run, by either peer. An [earlier ranking of readers](limits.md#a-sets-readers-tried-and-removed) had hurt a swamped network of 2,000, and this one does not in the first 6 s.
 **Phones flag a little more with every seed,** which we did not trace.
 
 ## Each change
