@@ -334,3 +334,8 @@ It turned to the holders after 1,140 ms of its 1,250, or never. The fifth was fo
 
 **What went wrong with the run.** We gave it 5,000 peers a machine, where the last had 3,300. The fullest held 24 GB under a limit of 27 GiB, spent 59% of one sample on garbage collection, and slowed the common clock 80 times.
 We raised the limit to 30 GiB in the running processes as the traffic ended. One machine also lost up to 62% of its processor time to its host. Thirty machines would have cost less. A peer holds 4 MB.
+
+## 100,000 peers with paced profiles and widths
+
+**Questions.** On a new seed, is any range still stuck, now that stray profiles are paced? Are the audit's first searches after the silence whole? Both fixes were made on small networks.
+Do the lab's widths work on many machines? That must be known before the full size is paid for.
