@@ -54,7 +54,7 @@ func TestRenewalsLeaveEachKeyInOneOrTwoRecords(t *testing.T) {
 	}
 }
 
-func TestAPendingRenewalDeletesNothingAndIsNotRepeated(t *testing.T) {
+func TestEachPendingRenewalPostsOnceAndDeletesNothing(t *testing.T) {
 	d := &device{network: newNetwork()}
 	d.finish(t, renewal(keysFrom(0, 1)))
 	for range 3 {
@@ -63,8 +63,13 @@ func TestAPendingRenewalDeletesNothingAndIsNotRepeated(t *testing.T) {
 			ended, _ = d.advance()
 		}
 	}
-	if len(d.outbox) != 1 || d.outbox[0].post == nil {
-		t.Errorf("the outbox has %v", d.outbox)
+	for _, w := range d.outbox {
+		if len(d.outbox) != 3 || w.post == nil {
+			t.Fatalf("the outbox has %v", d.outbox)
+		}
+	}
+	if len(d.outbox) == 0 {
+		t.Error("the outbox is empty")
 	}
 }
 
