@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/data/posting"
 	"unicode"
 	"unicode/utf8"
 )
@@ -156,7 +158,11 @@ func (s *signing) postsUntil(ctx context.Context, until time.Time, begun map[str
 	if err != nil {
 		return nil, err
 	}
-	query := fmt.Sprintf("(from:%s OR (from:%[1]s %s) OR (from:%[1]s %[3]s))", s.key, MuteListLabel, FollowsLabel)
+	query := "(from:" + s.key
+	for _, label := range posting.SetLabels {
+		query += fmt.Sprintf(" OR (from:%s %s)", s.key, label)
+	}
+	query += ")"
 	if !until.IsZero() {
 		query += " until:" + until.UTC().Format(time.RFC3339Nano)
 	}

@@ -101,9 +101,10 @@ func (s *survey) planNative(row archive.Record, there []api.Post) plan {
 	if other, found := s.exported.archivesVersion(there, row); found {
 		return yieldTo(other, otherVersion)
 	}
+	_, isFollow := row.Followed()
 	return plan{draft: api.Draft{
 		Text: row.Text, Time: row.Time, Labels: row.Native.Labels, Payload: row.Native.Payload,
-		UnlessDeleted: s.heedsItsTime(row), EditOf: api.EditedAs(row.Native.ID, row.Native.Edited),
+		UnlessDeleted: isFollow || s.heedsItsTime(row), EditOf: api.EditedAs(row.Native.ID, row.Native.Edited),
 		ExportedAs: row.Native.ID,
 	}}
 }

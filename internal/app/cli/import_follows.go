@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"math"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -45,6 +46,13 @@ func (im *importer) whyNotFollow(ctx context.Context, key posting.Key) (archive.
 	}
 	list.offered[key] = true
 	return "", nil
+}
+
+// followAnew returns a follow of the present, since an unfollow ends all those of its key that are dated before it.
+func (im *importer) followAnew(key posting.Key) api.Draft {
+	return api.Draft{
+		Labels: []string{api.FollowsLabel}, Payload: key[:], As: im.key, Import: im.name, RequestID: rand.Text(),
+	}
 }
 
 // countRecords spells a number of records, of which some are follows.

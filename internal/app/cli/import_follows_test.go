@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/keyset"
 	"github.com/murmur-search/murmur/internal/data/posting"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -119,20 +117,20 @@ func TestAnImportTakesFollowsToAnotherKeyUntilItIsTakenBack(t *testing.T) {
 	})
 }
 
-func TestKnownBugAnImportUndoesTheUnfollowOfAnotherRecord(t *testing.T) {
+func TestAnImportHeedsTheUnfollowOfAnotherRecord(t *testing.T) {
 	world.InWorld(t, 6, 1000, func(t *testing.T, w *world.World) {
 		f := newFollower(t, w)
 		flags, friend := importFlags{authors: []string{f.key}}, f.follows[0]
 		f.key = world.Must(f.peer.CreateIdentity(w.Ctx, "new", "")).Key
 		world.Must(f.peer.SetFollowed(w.Ctx, f.key, friend, true))
 		f.importing(flags, len(f.follows)-1, f.follows)
-		f.unfollowFirstAndLast()
-		world.Must(0, newImporter(f.peer, f.key, "again").run(w.Ctx, world.Must(flags.survey(w.Ctx, f.file, t.Output()))))
-		knownbug.Always(t, func() error {
-			if slices.Contains(world.Must(f.peer.Follows(w.Ctx, f.key)).Keys, friend) {
-				return errors.New("the key is followed again")
-			}
-			return nil
-		})
+		left := f.unfollowFirstAndLast()
+		f.importing(flags, 0, left)
+		flags.despiteDeletes = true
+		f.importing(flags, 0, left)
+		flags.restore = true
+		world.Must(f.peer.SetFollowed(w.Ctx, f.key, friend, false)) // its device has yet to clear up after it
+		f.importing(flags, 2, f.follows)
+		f.importing(flags, 0, f.follows)
 	})
 }

@@ -20,8 +20,12 @@ var errCannotTell = api.Errorf(api.ErrUnavailable, "cannot tell what an earlier 
 func (im *importer) planFor(ctx context.Context, found *survey, post archive.Record) (plan, error) {
 	minutes := minutesOf(post)
 	if key, isFollow := post.Followed(); isFollow {
-		if reason, err := im.whyNotFollow(ctx, key); reason != "" || err != nil {
+		reason, err := im.whyNotFollow(ctx, key)
+		switch {
+		case reason != "" || err != nil:
 			return plan{leftOut: reason}, err
+		case found.restores:
+			return plan{draft: im.followAnew(key)}, nil
 		}
 		minutes = nil // their listings have no follows
 	}

@@ -34,7 +34,7 @@ type plan struct {
 	edited time.Time
 }
 
-func (p plan) offers() bool { return !p.draft.Time.IsZero() || p.draft.Again != "" }
+func (p plan) offers() bool { return !p.draft.Time.IsZero() || p.draft.Again+p.draft.RequestID != "" }
 
 // isTimed reports whether a post's time sets it apart. A date alone is shared by posts that have nothing to do with each other.
 // It decides the post's mark and so its id, on which the other rows must have no bearing.

@@ -103,6 +103,10 @@ func (a *Account) wasDeleted(
 ) (bool, error) {
 	if d.UnlessDeleted {
 		d.UnlessDeletes = 1
+		name := setName{post.Author, posting.SetOf(post.Text, post.Labels)}
+		if keys, err := a.removedKeys(ctx, name, a.setRecord(post)); len(keys) > 0 || err != nil {
+			return len(keys) > 0, err
+		}
 	}
 	var versions []posting.ID
 	for _, v := range d.UnlessDeletedAs {

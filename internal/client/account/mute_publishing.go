@@ -39,7 +39,8 @@ type listChange struct {
 	api.MuteListChange
 	*keyset.Change
 	ownSet
-	unmuted, unfollowed keySet
+	// named are those of unmuted and unfollowed that its removals name.
+	unmuted, unfollowed, named keySet
 	// checked says that the list's size has been found to be within bounds.
 	checked bool
 }
@@ -200,6 +201,13 @@ func (a *Account) writeInChange(
 			return outcome, err
 		case len(record.Payload) > len(c.owner) && a.publisher.EpochAt(c.owner, keyset.EntryTime(record.ID.Time())) > 0:
 			return outcome, errJustPurged // that purge would take the pack's entries
+		case posting.RemovesFrom(record.Text, record.Labels) != "":
+			receipt, err := a.post(whole, record, origin)
+			if err == nil {
+				a.watchWithdrawal(record)
+				a.noteRemoval(c, a.setRecord(record))
+			}
+			return api.Outcome{State: receipt.State, Post: &receipt}, err
 		default:
 			origin.Imported = c.Public // so that a long list leaves the member some of the rate
 			receipt, err := a.post(whole, record, origin)
@@ -244,6 +252,9 @@ func (a *Account) plan(ctx context.Context, c *listChange) (api.MuteListReceipt,
 	gap, _ := c.copied.Gap()
 	c.Over(gap, a.clock.Now())
 	step, err := c.Next(set)
+	if len(step.Deletes) == 0 && !step.Waits && !slices.ContainsFunc(step.Posts, keyset.Record.IsUnpacked) {
+		step.Posts = append(a.removalsDue(c), step.Posts...)
+	}
 	receipt.Listed, receipt.Writes = c.Size(set), c.writesOf(step)
 	switch {
 	case err != nil:
@@ -253,7 +264,7 @@ func (a *Account) plan(ctx context.Context, c *listChange) (api.MuteListReceipt,
 	case len(receipt.Writes) == 0 && c.mayBeUndone():
 		return api.MuteListReceipt{}, errMayReturn
 	case len(receipt.Writes) == 0 && len(c.unmuted) > 0:
-		a.noteDelisted(c)
+		a.noteDelisted(c.owner, c.unmuted)
 	}
 	if pending || len(receipt.Writes) > 0 {
 		receipt.State = api.Pending
@@ -294,10 +305,10 @@ func (c *listChange) writesOf(step keyset.Step) []api.Write {
 	return slices.Concat(posts, deletes)
 }
 
-// noteDelisted keeps a change's unmutes out of the later ones, once all of its writes are saved or in the outbox.
-func (a *Account) noteDelisted(c *listChange) {
+// noteDelisted keeps a change's unmutes out of the later ones, once their writes are saved or in the outbox.
+func (a *Account) noteDelisted(owner posting.Key, keys keySet) {
 	_ = a.changeMutes(func(book *muteBook) error { // the list is saved all the same
-		book.setDelisted(c.owner, c.unmuted)
+		book.setDelisted(owner, keys)
 		return nil
 	})
 }
@@ -333,12 +344,19 @@ func (a *Account) beforeCancel(pendingID string) error {
 				book.setFresh(owner, setOf(keyset.Record{Payload: write.Payload}.Keys()), true)
 				return nil
 			})
-		case write.Kind == api.DeleteWrite && write.Text == "" && len(a.muteBook().ByOwner[owner].Delisted) > 0:
-			return a.changeMutes(func(book *muteBook) error {
-				book.forgetDelisted(owner)
-				return nil
-			})
+		case write.Kind == api.DeleteWrite && write.Text == "":
+			return errors.Join(a.countUnmutesAgain(owner), a.cancelRemovals(a.ctx, write, writes))
 		}
 	}
 	return err
+}
+
+func (a *Account) countUnmutesAgain(owner posting.Key) error {
+	if len(a.muteBook().ByOwner[owner].Delisted) == 0 {
+		return nil
+	}
+	return a.changeMutes(func(book *muteBook) error {
+		book.forgetDelisted(owner)
+		return nil
+	})
 }

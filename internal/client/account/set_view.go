@@ -105,6 +105,7 @@ func (a *Account) view(ctx context.Context, s *ownSet) (_ keyset.Set, pending bo
 		}
 	}
 	for _, w := range outbox {
+		pending = pending || w.Kind == api.PostWrite && posting.RemovesFrom(w.Text, w.Labels) == s.label
 		id := strings.TrimSuffix(w.ID, api.RestoredSuffix)
 		parsed, _ := posting.ParseID(id) // a profile's is no post's, and is in no set
 		shown, isRead := s.read[id]

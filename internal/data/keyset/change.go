@@ -45,7 +45,8 @@ func Update(label string, add, remove []posting.Key) *Change {
 }
 
 // Renewing has an update post some of the keys that it adds even if the set has them. Another device's delete of their
-// records may be pending, and only a record that it has not seen outlives that.
+// records may be pending, and only a record that it has not seen outlives that. Nor will one do that is pending here,
+// since a removal may have been made after it.
 func (c *Change) Renewing(keys []posting.Key) *Change {
 	c.renew = asSet(keys)
 	return c
@@ -210,18 +211,17 @@ func (c *Change) unpack(pack Record, isPending map[string]bool, step *Step) (don
 // pack, so renewals leave each in at most two records.
 func (c *Change) addTo(s Set, step *Step) {
 	epoch := max(c.epoch, c.leap)
-	members, unsent, packed := map[posting.Key]bool{}, map[posting.Key]bool{}, map[posting.Key]bool{}
+	members, packed := map[posting.Key]bool{}, map[posting.Key]bool{}
 	for _, r := range s {
 		if r.Epoch() < epoch || r.Deleting {
 			continue
 		}
 		for _, key := range r.Keys() {
 			members[key] = true
-			unsent[key] = unsent[key] || r.Pending && !r.IsUnpacked() // any device can name an entry of a pack
 			packed[key] = packed[key] || len(r.Keys()) > 1
 		}
 	}
-	c.add = slices.DeleteFunc(c.add, func(key posting.Key) bool { return members[key] && !c.renew[key] || unsent[key] })
+	c.add = slices.DeleteFunc(c.add, func(key posting.Key) bool { return members[key] && !c.renew[key] })
 	if len(c.add) == 0 || !c.announce(s, step) {
 		return
 	}

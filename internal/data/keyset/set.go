@@ -10,7 +10,7 @@
 //   - A withdrawal has no keys, and begins an epoch. Every record names its epoch, and those of earlier ones are void.
 //   - A leap has no keys either. It announces an epoch above all that the network may have lost, and voids nothing.
 //
-// No rule compares the dates of records.
+// No rule of readers compares the dates of records. Only Removals do.
 package keyset
 
 import (

@@ -11,12 +11,26 @@ const (
 	MutesLabel = "has:mutes"
 	// FollowsLabel names the set of the keys that an author follows.
 	FollowsLabel = "has:follows"
+	// UnmutesLabel marks the removals from the set of mutes.
+	UnmutesLabel = "has:unmutes"
+	// UnfollowsLabel marks those from the set of follows.
+	UnfollowsLabel = "has:unfollows"
 	// UnpackedPrefix begins the label of a record that any of its author's devices may make from a pack.
 	UnpackedPrefix = "has:unpacked-"
 )
 
-// SetLabels name the sets of keys that an author can publish.
-var SetLabels = []string{MutesLabel, FollowsLabel}
+// SetLabels name the sets of keys that an author can publish, and their removals.
+var SetLabels = []string{MutesLabel, FollowsLabel, UnmutesLabel, UnfollowsLabel}
+
+// RemovalsOf returns the label of a set's removals, or "".
+func RemovalsOf(set string) string {
+	return map[string]string{MutesLabel: UnmutesLabel, FollowsLabel: UnfollowsLabel}[set]
+}
+
+// RemovesFrom returns the label of the set of which a post is a removal, or "".
+func RemovesFrom(text string, labels []string) string {
+	return map[string]string{UnmutesLabel: MutesLabel, UnfollowsLabel: FollowsLabel}[SetOf(text, labels)]
+}
 
 // SetOf returns the label of the set that a post belongs to, or "". A set record has no text and only has: labels,
 // so it is in no shard but its author's.

@@ -72,13 +72,12 @@ func TestAPublishingRenewsOnlyWhatHasBeenMutedSinceTheLast(t *testing.T) {
 	})
 }
 
-// An unfollow deletes the records that it sees, and leaves nothing that a follow could meet.
-func TestKnownBugAnUnfollowLosesToAnEarlierPendingFollow(t *testing.T) {
+// The app's peer has no secret, and so can neither make a removal nor read one.
+func TestKnownBugAnAppsUnfollowLosesToAnEarlierPendingFollow(t *testing.T) {
 	InWorld(t, 6, 100, func(t *testing.T, w *World) {
-		cutOff, phone := cutOffAtTheGate(w), w.Phone()
-		laptop := w.LaptopOf(phone)
+		cutOff, phone, laptop := cutOffAtTheGate(w), w.Phone(), App(w.Phone())
 		cutOff.Store(phone)
-		Must(phone.SetFollowed(w.Ctx, "", pest(0), true))
+		Must(App(phone).SetFollowed(w.Ctx, "", pest(0), true))
 		cutOff.Store(nil)
 		time.Sleep(time.Minute)
 		unfollow := Must(laptop.SetFollowed(w.Ctx, "", pest(0), false))

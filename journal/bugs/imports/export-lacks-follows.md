@@ -18,7 +18,7 @@
 
 **What went wrong.** After an import was taken back, its peer showed the follows for up to 5 s more: only a set's record outdated its copy of the list, and a tombstone does not say what it deletes. Now any of its own does, which costs the next timeline one read of the list.
 
-**Still open.** An unfollow leaves only the tombstone of one record, with no key. If the file's line is another record, nothing shows that its key was unfollowed, and the import follows it again (`TestKnownBugAnImportUndoesTheUnfollowOfAnotherRecord`). Neither cure was built:
+**Open then,** and [since fixed](../writes/unfollow-loses-to-earlier-follow.md). An unfollow leaves only the tombstone of one record, with no key. If the file's line is another record, nothing shows that its key was unfollowed, and the import follows it again (`TestKnownBugAnImportUndoesTheUnfollowOfAnotherRecord`). Neither cure was built:
 
 | Cure | Why not |
 |---|---|

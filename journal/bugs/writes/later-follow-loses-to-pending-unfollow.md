@@ -19,6 +19,6 @@
 
 **Cost.** A repeated follow takes a slot and can be `pending`, so ask `/v1/pending` to learn when one is saved. If it is pending, the old record stays until the key is next renewed or removed. A busy peer's search can show the old record's delete before the new record, so for up to 10 s another peer may miss a renewed key.
 
-**Left.** The other way round: a saved unfollow loses to an earlier follow that is pending elsewhere, as the manual says. To win, it would have to leave a public record of whom it removed, and to compare devices' dates. `TestKnownBugAnUnfollowLosesToAnEarlierPendingFollow` shows it. A pending withdrawal also still ends later publishings.
+**Left,** and [since fixed](unfollow-loses-to-earlier-follow.md) but for apps. The other way round: a saved unfollow loses to an earlier follow that is pending elsewhere, as the manual says. To win, it would have to leave a public record of whom it removed, and to compare devices' dates. `TestKnownBugAnUnfollowLosesToAnEarlierPendingFollow` shows it. A pending withdrawal also still ends later publishings.
 
 **Tests.** `TestALaterAdditionOutlivesAnotherDevicesPendingRemoval`, `TestAPublishingRenewsOnlyWhatHasBeenMutedSinceTheLast`, `keyset/renewal_test.go`, and in `js/mutes.test.mjs` "a listed key is posted anew".

@@ -1,0 +1,89 @@
+package account
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/keyset"
+	"github.com/murmur-search/murmur/internal/data/posting"
+)
+
+// removalsOf returns false if an app holds the owner's secret.
+func (a *Account) removalsOf(name setName) (keyset.Removals, bool) {
+	signer, here := a.keyring.byKey(name.owner)
+	return keyset.Removals{Set: name.label, Secret: signer.Secret}, here
+}
+
+// removalsDue returns what a change posts once its deletes are saved or in the outbox.
+func (a *Account) removalsDue(c *listChange) []keyset.Record {
+	if removals, here := a.removalsOf(c.setName); here {
+		return removals.Of(setOf(c.unmuted, c.unfollowed).without(c.named))
+	}
+	return nil
+}
+
+// noteRemoval spares later publishings the keys of a removal, so that a repeat goes on from there.
+func (a *Account) noteRemoval(c *listChange, removal keyset.Record) {
+	removals, _ := a.removalsOf(c.setName) // or it would not have been made
+	named := setOf(removals.Named(removal, setOf(c.unmuted, c.unfollowed)))
+	if c.named = setOf(c.named, named); len(c.unmuted) > 0 && !c.mayBeUndone() {
+		a.noteDelisted(c.owner, named)
+	}
+}
+
+// removedKeys returns those of a set record's keys that the network's removals end.
+func (a *Account) removedKeys(ctx context.Context, name setName, record keyset.Record) ([]posting.Key, error) {
+	removals, here := a.removalsOf(name)
+	keys := record.Keys()
+	if !here || len(keys) == 0 || removals.Label() == "" {
+		return nil, nil
+	}
+	query := removals.Label() + " since:" + record.Time.UTC().Format(time.RFC3339Nano)
+	if len(keys) == 1 {
+		query += " " + removals.Tag(keys[0])
+	}
+	found, err := api.ReadSet(ctx, a.searchSet, name.owner.String(), query, math.MaxInt)
+	return removals.Ended(record, found...), err
+}
+
+// takeOff deletes a record for the sake of some of its keys. A pack's others are first saved as entries.
+func (a *Account) takeOff(ctx context.Context, name setName, record keyset.Record, keys []posting.Key) error {
+	for _, entry := range (keyset.Removals{Set: name.label}).Without(record, keys) {
+		draft := api.Draft{Time: entry.Time, Labels: entry.Labels, Payload: entry.Payload, As: name.owner.String()}
+		if receipt, err := a.Publish(ctx, draft); err != nil {
+			return err
+		} else if receipt.State == api.Pending {
+			return errListWaits
+		}
+	}
+	_, err := a.Delete(ctx, record.ID, name.owner.String())
+	return err
+}
+
+// applyRemoval takes off what other devices posted too late for a saved removal's change to see.
+func (a *Account) applyRemoval(ctx context.Context, name setName, removal keyset.Record, set keyset.Set) error {
+	removals, _ := a.removalsOf(name) // without the secret it names no key
+	for _, record := range set {
+		if keys := removals.Ended(record, removal); len(keys) > 0 {
+			if err := a.takeOff(ctx, name, record, keys); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// cancelRemovals comes before the cancel of a delete, since the removal that has followed it would do its work.
+func (a *Account) cancelRemovals(ctx context.Context, cancelled api.PendingWrite, writes []api.PendingWrite) error {
+	for _, w := range writes {
+		isRemoval := w.Kind == api.PostWrite && posting.RemovesFrom(w.Text, w.Labels) != ""
+		if isRemoval && w.Key == cancelled.Key && !w.Since.Before(cancelled.Since) {
+			if _, err := a.publisher.Cancel(ctx, w.ID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

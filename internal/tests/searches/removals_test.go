@@ -1,0 +1,95 @@
+package searches_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/keyset"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+)
+
+func expectFollowed(w *World, device *Peer, want ...string) {
+	w.T.Helper()
+	time.Sleep(time.Minute)
+	if got := Must(w.Peers[1].Follows(w.Ctx, Must(device.Identities(w.Ctx))[0].Key)).Keys; !slices.Equal(got, want) {
+		w.T.Errorf("it follows %q, want %q", got, want)
+	}
+}
+
+// Each step is a device's request. Those in capitals stay pending, and the devices then return in turn.
+func TestTheLastRequestForAKeyWinsOverPendingOnes(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		cutOff := cutOffAtTheGate(w)
+		for _, steps := range []string{"Fu", "fFu", "FU", "fFU", "FUf", "UF", "fUF"} {
+			for _, isReversed := range []bool{false, true} {
+				devices := []*Peer{w.Phone()}
+				for range steps[1:] {
+					devices = append(devices, w.LaptopOf(devices[0]))
+				}
+				var want []string
+				for i, step := range steps {
+					if want = nil; step == 'F' || step == 'f' {
+						want = []string{pest(0)}
+					}
+					if step < 'a' {
+						cutOff.Store(devices[i])
+					}
+					state := Must(devices[i].SetFollowed(w.Ctx, "", pest(0), want != nil)).State
+					if cutOff.Store(nil); (state == api.Pending) != (step < 'a') {
+						t.Fatalf("step %d of %s is %s", i, steps, state)
+					}
+					time.Sleep(Due)
+				}
+				if isReversed {
+					slices.Reverse(devices)
+				}
+				for _, device := range devices {
+					w.RestartOffline(device, 0)
+					Offline(device, false)
+					w.Drain(device)
+				}
+				t.Logf("%s, reversed %t", steps, isReversed)
+				expectFollowed(w, devices[0], want...)
+			}
+		}
+	})
+}
+
+func TestAFollowThatIsRepeatedAfterAnUnfollowElsewhereStays(t *testing.T) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+		cutOff, phone := cutOffAtTheGate(w), w.Phone()
+		laptop := w.LaptopOf(phone)
+		cutOff.Store(phone)
+		Must(phone.SetFollowed(w.Ctx, "", pest(0), true))
+		cutOff.Store(nil)
+		time.Sleep(time.Minute)
+		Must(laptop.SetFollowed(w.Ctx, "", pest(0), false))
+		Offline(phone, false)
+		Must(phone.SetFollowed(w.Ctx, "", pest(0), true))
+		w.Drain(phone)
+		expectFollowed(w, phone, pest(0))
+	})
+}
+
+func TestAPendingPackLosesOnlyTheKeyThatHasBeenUnmuted(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		cutOff, phone := cutOffAtTheGate(w), w.Phone()
+		laptop := w.LaptopOf(phone)
+		mutePests(w, phone, keyset.PackSize)
+		cutOff.Store(phone)
+		Must(phone.PublishMutes(w.Ctx, "", true))
+		cutOff.Store(nil)
+		time.Sleep(time.Minute)
+		publishAs(w, laptop, true, keyset.PackSize)
+		if state := publishAs(w, laptop, false, 0); state != api.Saved {
+			t.Fatalf("the unmute is %s", state)
+		}
+		time.Sleep(time.Minute)
+		Offline(phone, false)
+		w.Drain(phone)
+		time.Sleep(Due)
+		expectPublic(w, laptop, pests(1, keyset.PackSize+1)...)
+	})
+}
