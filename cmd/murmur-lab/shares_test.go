@@ -17,7 +17,8 @@ func TestMachinesCheckTheirOwnAnswersAndReportAsOne(t *testing.T) {
 	t.Parallel()
 	out, first := t.TempDir(), 11_000+os.Getpid()%500*32
 	run := fmt.Sprintf("run calm --peers 16 --load 20 --for 2s --quiet --hosts 127.0.0.1:%d,127.0.0.1:%d --epoch %d --out %s"+
-		" --set disks=memory --set data=20 --set idle=0s --set warmup=0s --set settle=1s --set audit-searches=10",
+		" --set disks=memory --set data=20 --set idle=0s --set warmup=0s --set settle=1s --set audit-searches=10"+
+		" --set long-lists=1 --set long-list=200",
 		first, first+16, time.Now().Unix()+11, out)
 	var outputs [2]string
 	var machines sync.WaitGroup

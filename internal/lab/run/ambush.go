@@ -93,7 +93,7 @@ func (s *strike) plantRival() {
 // ring, where they meet its children. The hostile relays are among the twelve that every tree has.
 func (r *runner) placeHostile(members func(from ring.Position) []int) {
 	s, rng, terms := &r.Settings, r.plan.Rand("hostile places", 0), r.load.BusyTerms()
-	if r.Adversary == nil || len(terms) == 0 {
+	if r.Adversary == nil || len(terms) == 0 || s.HostileReplicas+s.HostileRelays == 0 {
 		return
 	}
 	from := func(term string) (peers []*fleet.Peer) {
