@@ -42,5 +42,4 @@ That is dear for a phone. It falls on the few authors of a lost range, and on ma
 
 - Searches by `from:`, fetches by id and exports still lack the strays, and name the gap.
 - If a post's author's shard and all of its words are lost, and only a word's holders return after the purge, it shows again.
-- An app's cutoff cannot delete a post in the epoch of a lost purge, and its purge is saved all the same. It is signed before any range has been asked.
 - A delete can miss a lost edit if the shard still has an older version, and is only flagged or has the loss in a child. A purge finds that.

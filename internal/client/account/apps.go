@@ -154,13 +154,17 @@ func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome,
 
 // composeAppsPost first reads the purges that a dated post may meet, since the peer could not sign it anew then.
 func (a *Account) composeAppsPost(ctx context.Context, app posting.Signer, d api.Draft) (*posting.Record, error) {
-	var recalls []*posting.Record
-	if !d.Time.IsZero() {
-		within, cancel := context.WithTimeout(ctx, purgePatience/2+a.reader.LinkGrace())
-		defer cancel()
-		recalls, _ = a.reader.RecallsBy(within, app.Key()) // or else the post is held if it meets one
+	if d.Time.IsZero() {
+		return a.composePost(ctx, app, d, 0)
 	}
-	return a.composePost(ctx, app, d, epochOver(recalls, posting.OrderAt(d.Time)))
+	within, cancel := context.WithTimeout(ctx, purgePatience/2+a.reader.LinkGrace())
+	defer cancel()
+	epoch, purges := a.reader.EpochOver(within, app.Key(), posting.OrderAt(d.Time)) // or else it is held if it meets one
+	post, err := a.composePost(ctx, app, d, epoch)
+	if err == nil && !purges.IsWhole() { // only the app could sign a leap
+		return app.Exempt(post)
+	}
+	return post, err
 }
 
 // Verify returns the record of a signed write.

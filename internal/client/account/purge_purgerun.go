@@ -195,18 +195,11 @@ func (r *purgeRun) number(ctx context.Context) error {
 	return a.replacePurge(r.purge, r.recorded(epoch, posting.OrderAt(a.clock.Now())))
 }
 
-func nextEpoch(recalls []*posting.Record) uint16 {
-	return min(epochOver(recalls, 0)+1, posting.MaxEpoch)
-}
-
-// epochOver returns the highest epoch of the purges among some recalls that cover an order.
-func epochOver(recalls []*posting.Record, order uint64) (epoch uint16) {
+func nextEpoch(recalls []*posting.Record) (epoch uint16) {
 	for _, recall := range recalls {
-		if order < recall.ID.Until() {
-			epoch = max(epoch, recall.ID.PurgeEpoch())
-		}
+		epoch = max(epoch, recall.ID.PurgeEpoch())
 	}
-	return epoch
+	return min(epoch+1, posting.MaxEpoch)
 }
 
 func (r *purgeRun) hasDeleted(post *posting.Record) bool {

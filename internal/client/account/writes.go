@@ -68,7 +68,7 @@ func (a *Account) publishAgain(ctx context.Context, author posting.Key, draft ap
 		return api.Receipt{}, api.Errorf(api.ErrNotFound, "the network has no such post")
 	case found == nil:
 		return api.Receipt{}, api.Errorf(api.ErrUnavailable, "too few replicas answer to find the post; try again")
-	case found.Kind != posting.Post || a.publisher.IsPurged(author, id):
+	case found.Kind != posting.Post || a.publisher.HasPurgeOf(found):
 		return bareReceipt(id, api.Deleted), nil
 	default:
 		return a.publisher.Post(ctx, found, publish.Origin{Dated: true, Imported: true, Adopted: true})

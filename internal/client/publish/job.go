@@ -63,6 +63,8 @@ type job struct {
 	anchored bool
 	// heardOfLoss says that one of the author's replicas has named a loss, and sought that the job has looked into it.
 	heardOfLoss, sought bool
+	// metLeap says that a post has an epoch which a lost purge may cover, and followsLoss that it was made after that.
+	metLeap, followsLoss bool
 	// heardOfDoubt says that they have lacked a record, and said that they may lack others.
 	heardOfDoubt bool
 	// traced says that a post's terms have shown no later version of it, and soughtEdit that the ring has been asked for

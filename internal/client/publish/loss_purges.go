@@ -10,15 +10,19 @@ import (
 
 // An author's shard may have lost a purge, which a returner or a recheck can bring back at any time. So a post that is
 // dated back into the gap takes an epoch that no such purge has, and the shard is told of that leap first.
+// One that must keep its ID is signed as exempt instead.
 
 // withLeap puts the leap that a backdated post has yet to pass in the place of what has come of its admission.
 func (j *job) withLeap(r report) report {
 	post := j.subject
+	if j.heardOfLoss || r.cutoff != nil && r.cutoff.ID.IsLeap() {
+		j.followsLoss = j.followsLoss || !j.heardOfDoubt && j.hasBeenOnline()
+	}
 	if !j.mayBeLost(r) || r.cutoff != nil || j.unheard(post) == 0 || !j.heedsBegunPurges() {
 		return r
 	}
 	signer, signs := j.secretOf(post.Author)
-	if !signs || j.Exported || j.caution.Load().Insists {
+	if !signs || j.caution.Load().Insists {
 		return r
 	}
 	if leap, err := j.Leap(j.ctx, signer, post.ID); err != nil || leap != nil {
@@ -54,6 +58,20 @@ func (j *job) passesAnnouncement(begun posting.ID) (bool, error) {
 		return false, nil
 	}
 	return j.wasPublished(j.ctx, j.record, begun.IsLeap())
+}
+
+// exemptIfExposed comes before a post first goes out, in case its author's shard lacks a purge of its date.
+func (j *job) exemptIfExposed() error {
+	signer, signs := j.secretOf(j.record.Author)
+	isExposed := j.metLeap || j.caution.Load().Insists && j.isBackdated()
+	if !signs || j.Sent || !isExposed {
+		return nil
+	}
+	post, err := signer.Exempt(j.subject)
+	if err == nil {
+		j.Record, j.subject = post.Raw, post
+	}
+	return err
 }
 
 // wasPublished looks under a post's words, for when its author's shard may have lost it. ifUnknown is the answer if

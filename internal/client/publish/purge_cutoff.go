@@ -93,12 +93,15 @@ func (j *job) noteRest() {
 
 // heedsBegunPurges is true for a backdated post that has never left. A set's record goes with its pack.
 func (j *job) heedsBegunPurges() bool {
-	isBackdated := time.UnixMicro(j.Accepted).Sub(j.record.ID.Time()) > FutureSlack
-	return isBackdated && !j.Sent && !j.hasNoTwin && !j.record.IsSetRecord()
+	return j.isBackdated() && !j.Sent && !j.hasNoTwin && !j.record.IsSetRecord()
 }
 
-// yieldToTwin is for a post that was made before a purge began, and so may go out as it is. If that purge has been
-// cancelled, another device may have published the same draft in its epoch.
+func (j *job) isBackdated() bool {
+	return time.UnixMicro(j.Accepted).Sub(j.record.ID.Time()) > FutureSlack
+}
+
+// yieldToTwin is for a post that may go out as it is, in spite of an announcement. Another device may have published
+// the same draft in that one's epoch.
 func (j *job) yieldToTwin(begun posting.ID) {
 	post := j.record
 	signer, signs := j.secretOf(post.Author)
@@ -122,7 +125,7 @@ func (j *job) meetCutoff(cutoff *posting.Record) {
 		j.dropEdit()
 		return
 	}
-	if cutoff.ID.IsBegun() {
+	if j.metLeap = j.metLeap || cutoff.ID.IsLeap(); cutoff.ID.IsBegun() {
 		passes, err := j.passesAnnouncement(cutoff.ID)
 		if j.hasNoTwin = passes; passes || err != nil {
 			return
@@ -139,6 +142,10 @@ func (j *job) meetCutoff(cutoff *posting.Record) {
 		return
 	}
 	if inRequest && purges && j.unlessDropped(func() error { return j.endIfUntold(cutoff.ID) }) != nil {
+		return
+	}
+	if _, signs := j.secretOf(j.record.Author); signs && cutoff.ID.IsLeap() && j.followsLoss { // its ID has been given out
+		j.yieldToTwin(cutoff.ID)
 		return
 	}
 	cameFirst := !purges && (inRequest || j.Adopted || j.wasOnlineAfter(cutoff.ID)) // an adopted post is public already
@@ -163,9 +170,10 @@ func (j *job) endIfUntold(met posting.ID) error {
 // that lags, and this peer has seen any step that the network's time has made.
 func (j *job) wasOnlineAfter(cutoff posting.ID) bool {
 	taken := min(j.Accepted, j.Verifier.Now().Add(-j.age()).UnixMicro())
-	online := !j.Offline && !j.inTouchNow().brokenAt(j.Clock.Elapsed())
-	return online && int64(cutoff.Number()) < taken-(wire.MaxLag+posting.ClockSlack).Microseconds()
+	return j.hasBeenOnline() && int64(cutoff.Number()) < taken-(wire.MaxLag+posting.ClockSlack).Microseconds()
 }
+
+func (j *job) hasBeenOnline() bool { return !j.Offline && !j.inTouchNow().brokenAt(j.Clock.Elapsed()) }
 
 // reachedNetwork reports whether any other peer has answered in a round or its lookup.
 func reachedNetwork[T any](round *quorum.Round[T]) bool {

@@ -68,6 +68,12 @@ func (p *Publisher) IsPurged(author posting.Key, post posting.ID) bool {
 	return slices.ContainsFunc(p.purgesOf(author), func(purge posting.ID) bool { return purge.Purges(post) })
 }
 
+// HasPurgeOf is IsPurged for a post that the network has, and that may be exempt.
+func (p *Publisher) HasPurgeOf(post *posting.Record) bool {
+	deletes := func(purge posting.ID) bool { return purge.Purges(post.ID) && !post.IsExemptFrom(purge) }
+	return slices.ContainsFunc(p.purgesOf(post.Author), deletes)
+}
+
 func (p *Publisher) purgesOf(author posting.Key) []posting.ID {
 	prefix := keyOf(metakey.PurgedPrefix, author)
 	return store.Peek(p.Store, func(tx store.Reader) (purges []posting.ID) {

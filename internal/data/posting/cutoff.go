@@ -47,11 +47,14 @@ func BegunID(author Key, epoch uint16, until uint64) ID {
 	return cutoffID(author, uint64(epoch), begunLabel, until)
 }
 
-// LeapID returns the ID of the leap over a gap up to a Unix time. Nobody knows how many purges are lost in it, or how
-// many earlier leaps. So the epoch is the top ten bits of the date: over 400, and one more every 49 days.
+// LeapID returns the ID of the leap over a gap up to a Unix time.
 func LeapID(author Key, until int64) ID {
-	return cutoffID(author, uint64(min(until>>22, MaxEpoch)), leapLabel, OrderAt(time.Unix(until, 0)))
+	return cutoffID(author, uint64(LeapEpoch(until)), leapLabel, OrderAt(time.Unix(until, 0)))
 }
+
+// LeapEpoch is the epoch of that leap, or 0 if there is no gap. Nobody knows how many purges are lost in it, or how
+// many earlier leaps. So it is the top ten bits of the date: over 400, and one more every 49 days.
+func LeapEpoch(until int64) uint16 { return uint16(min(max(until, 0)>>22, MaxEpoch)) }
 
 // EarlierCutoffID returns the ID that a purge of the first five releases left.
 func EarlierCutoffID(author Key, until, number uint64) ID {

@@ -74,7 +74,7 @@ func (s Signer) AsGuess(edit *Record) (*Record, error) {
 
 func (s Signer) edit(post *Record, order uint64, text, mark string) (*Record, error) {
 	f, _ := readPost(post.Raw)
-	f.textRules, f.epoch, f.nonce = max(TextRules, sparingRules), 0, s.nonce()
+	f.textRules, f.epoch, f.nonce = max(TextRules, sparingRules)|f.textRules&exemptMark, 0, s.nonce()
 	f.edit = binary.BigEndian.AppendUint64(bytes.Clone(post.ID[20:]), order)
 	salt := hmac.New(sha256.New, s.saltKey())
 	salt.Write(slices.Concat(f.edit, []byte(text)))

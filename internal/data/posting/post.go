@@ -161,7 +161,7 @@ func readPost(raw []byte) (f postFields, ok bool) {
 func (f *postFields) readFlagged(in *fieldReader) {
 	f.textRules = uint8(in.number(1))
 	flags := in.number(1)
-	in.require(f.textRules != 0 && flags < unknownFlag)
+	in.require(f.textRules&^exemptMark != 0 && flags < unknownFlag)
 	if flags&hasEpoch != 0 {
 		f.epoch = uint16(in.number(2))
 		in.require(f.epoch != 0 && f.epoch <= MaxEpoch)
@@ -190,7 +190,7 @@ func (r *Record) parsePost() error {
 		return ErrMalformed
 	}
 	r.ID, r.Text = postID(binary.BigEndian.Uint64(f.body), r.Author, r.Sum), string(f.body[16:])
-	r.TextRules, r.Nonce = f.textRules, f.nonce
+	r.TextRules, r.exempt, r.Nonce = f.textRules&^exemptMark, f.textRules&exemptMark != 0, f.nonce
 	if len(f.payload) > 0 {
 		r.Payload = f.payload
 	}

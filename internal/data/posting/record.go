@@ -88,6 +88,7 @@ type Record struct {
 	Labels []string
 	// TextRules is the version of the rules for terms under which a post was signed. It is no part of the Sum.
 	TextRules uint8
+	exempt    bool
 	// Revision is set in an edit and in its retraction.
 	Revision Revision
 	// Nonce is zero if the author's key has the work itself.

@@ -44,7 +44,7 @@ func (r *Ruling) Proven(v *posting.Verifier, from peerid.ID, asked *Admit, recor
 		if err != nil || later.Author != record.Author {
 			return false
 		}
-		if later.Kind == posting.Tombstone && record.Kind == posting.Post && asked.IsStoppedBy(later.ID, record.ID) {
+		if later.Kind == posting.Tombstone && record.Kind == posting.Post && asked.IsStoppedBy(later.ID, record) {
 			return true
 		}
 		return later.ID == record.ID && later.Kind != posting.Claim && later.Supersedes(record)

@@ -52,7 +52,7 @@ func cutoffAmong(recalls []*posting.Record, post *posting.Record, asked *wire.Ad
 		return id.Number()
 	}
 	for _, r := range recalls {
-		if asked.IsStoppedBy(r.ID, post.ID) && (cutoff == nil || weight(r.ID) > weight(cutoff.ID)) {
+		if asked.IsStoppedBy(r.ID, post) && (cutoff == nil || weight(r.ID) > weight(cutoff.ID)) {
 			cutoff = r
 		}
 	}
@@ -81,7 +81,8 @@ func (g *gate) holdBack(ctx context.Context, e *shard.Entry, w *wire.Write) (ref
 		refusal.Others = [][]byte{cutoff.Raw}
 	}
 	// A purged post may show under some of its terms, as when it is being restored. So it is deleted as it comes.
-	if cutoff != nil && cutoff.ID.Purges(post.ID) && g.checkAdmission(ctx, *e, &w.Pass) == nil {
+	if cutoff != nil && cutoff.ID.Purges(post.ID) && !post.IsExemptFrom(cutoff.ID) &&
+		g.checkAdmission(ctx, *e, &w.Pass) == nil {
 		_ = g.r.keep(append(tombstonesDue(*e, []*posting.Record{cutoff}), *e), false) // it is refused all the same
 	}
 	if refused = cutoff != nil || w.Wary && !whole; refused {

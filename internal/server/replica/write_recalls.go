@@ -38,7 +38,7 @@ func recalled(tx store.Reader, e *shard.Entry) []shard.Entry {
 func tombstonesDue(post shard.Entry, recalls []*posting.Record) (due []shard.Entry) {
 	for _, recall := range recalls {
 		tombstone := cmp.Or(recall.TombstoneFor(post.Record.ID), recall)
-		if tombstone.ID == post.Record.ID && deletes(tombstone, post.Record) {
+		if tombstone.ID == post.Record.ID && deletes(tombstone, post.Record) && !post.Record.IsExemptFrom(recall.ID) {
 			due = append(due, shard.Entry{Shard: post.Shard, Record: tombstone.Unfinished()})
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -166,20 +165,14 @@ func TestADeleteUnderAFlagWaitsForAnEditThatWasLost(t *testing.T) {
 	})
 }
 
-func TestKnownBugAnAppsPurgeMissesAPostOfALostEpoch(t *testing.T) {
-	beforeALoss(t, App, func(t *testing.T, l *lostShard) {
+func TestAnAppsPurgeTakesThePostsOfALostEpoch(t *testing.T) {
+	beforeALoss(t, App, func(_ *testing.T, l *lostShard) {
 		l.Purge(App(l.phone), api.Purge{All: true})
 		Must(App(l.phone).Publish(l.Ctx, api.Draft{Text: l.words[0], Time: time.Now().Add(-time.Hour)}))
 		l.Drain(l.phone)
 		l.lose(l.phone)
 		l.Purge(App(l.laptop), api.Purge{All: true})
-		time.Sleep(Due)
-		knownbug.Always(t, func() error {
-			if len(l.FindAll(l.laptop, l.words[0], 1)) > 0 {
-				return errors.New("the purge is saved, and the post shows")
-			}
-			return nil
-		})
+		l.expectNothingUnder(l.words[0])
 	})
 }
 

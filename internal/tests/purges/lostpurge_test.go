@@ -1,7 +1,6 @@
 package purges_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -114,32 +113,71 @@ func expectSameIDs(t *testing.T, export func(d *api.Draft, id string)) {
 	})
 }
 
-func TestKnownBugALostPurgeThatReturnsDeletesAnImportWhoseWordsWereLostToo(t *testing.T) {
-	beforeALoss(t, member, func(t *testing.T, l *lostShard) {
+// expectSpared brings a lost purge back, and then edits and purges the post that was made since.
+func (l *lostShard) expectSpared(as func(*Peer) api.Peer, word string, post api.Receipt) {
+	l.Drain(l.laptop)
+	l.bringBack()
+	l.ExpectShown(word, post)
+	for _, text := range l.words[1:3] {
+		Must(as(l.phone).Edit(l.Ctx, post.ID, api.Edit{Text: text}))
+		l.Drain(l.phone)
+		time.Sleep(Due)
+		l.ExpectShown(text, post)
+	}
+	l.Purge(as(l.phone), api.Purge{All: true})
+	l.expectNothingUnder(word, l.words[1], l.words[2])
+}
+
+func TestALostPurgeThatReturnsSparesAnImportWhoseWordsWereLostToo(t *testing.T) {
+	beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
 		draft := api.Draft{Text: l.lostWord(), Time: time.Now().Add(-time.Hour)}
 		l.Purge(l.phone, api.Purge{All: true})
 		l.lose(l.phone)
-		l.Save(l.laptop, draft)
-		l.bringBack()
-		knownbug.Always(t, func() error { return l.missUnder(draft.Text) })
+		l.expectSpared(member, draft.Text, l.Save(l.laptop, draft))
 	})
 }
 
-func (l *lostShard) missUnder(word string) error {
-	if len(l.FindAll(l.laptop, word, 1)) == 0 {
-		return errors.New("the post was saved after the purge had ended, and is gone")
-	}
-	return nil
-}
-
-func TestKnownBugALostPurgeThatReturnsDeletesAnAppsImport(t *testing.T) {
-	beforeALoss(t, App, func(t *testing.T, l *lostShard) {
+func TestALostPurgeThatReturnsSparesAnAppsImport(t *testing.T) {
+	beforeALoss(t, App, func(_ *testing.T, l *lostShard) {
 		draft := api.Draft{Text: l.words[0], Time: time.Now().Add(-time.Hour)}
 		l.Purge(App(l.phone), api.Purge{All: true})
 		l.lose(l.phone)
-		Must(App(l.laptop).Publish(l.Ctx, draft))
-		l.Drain(l.laptop)
-		l.bringBack()
-		knownbug.Always(t, func() error { return l.missUnder(draft.Text) })
+		l.expectSpared(App, draft.Text, Must(App(l.laptop).Publish(l.Ctx, draft)))
 	})
+}
+
+func TestALostPurgeThatReturnsSparesAnImportThatWasConfirmedUnderTheFlag(t *testing.T) {
+	beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
+		draft := api.Draft{Text: l.words[0], Time: time.Now().Add(-time.Hour)}
+		l.Purge(l.phone, api.Purge{All: true})
+		l.kill(l.phone)
+		post := l.Pend(l.laptop, draft)
+		Must(l.laptop.Confirm(l.Ctx, post.ID))
+		l.Drain(l.laptop)
+		l.AcceptLoss(l.members[shardHolders:])
+		l.expectSpared(member, draft.Text, post)
+	})
+}
+
+// Its id is given out before its device has heard of the loss.
+func TestAFarDevicesFirstDatedPostAfterALossIsNeitherHeldNorLost(t *testing.T) {
+	for _, delay := range []time.Duration{200 * time.Millisecond, 600 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
+				draft := api.Draft{Text: l.words[0], Time: time.Now().Add(-time.Hour)}
+				l.Purge(l.phone, api.Purge{All: true})
+				l.lose(l.phone)
+				l.laptop.Host.SetLink(simnet.Link{Delay: delay})
+				time.Sleep(time.Minute)
+				post := Must(l.laptop.Publish(l.Ctx, draft))
+				time.Sleep(time.Minute)
+				l.ExpectListed(l.laptop)
+				l.laptop.Host.SetLink(simnet.Link{})
+				if again := l.Save(l.LaptopOf(l.laptop), draft); again.ID != post.ID {
+					t.Errorf("the same draft has made a second post on another device")
+				}
+				l.expectSpared(member, draft.Text, post)
+			})
+		})
+	}
 }

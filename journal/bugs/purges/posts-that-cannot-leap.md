@@ -1,0 +1,29 @@
+# A lost purge came back, and deleted the posts that could not take a leap
+
+**Found by** our own tests of [the leap](lost-purge-returns-and-deletes-later-posts.md). A tester found the needless hold.
+
+**How it showed.** An author purged, her shard was lost, and she then saved a backdated post. When the lost holders returned, they deleted it if it was an app's, if all of its words had a loss too, or if she had confirmed it under the flag.
+On a link of 100 ms or more, her first such post was held as `purge` instead, though nobody may have purged.
+
+**Cause.** The only way past a purge was a higher epoch, and an epoch is another id. An app's peer cannot sign the leap. Where all is lost, nothing tells a new draft from an old one, which another id would double. And an id that has been given out must not change.
+
+**Fix.** Such a post keeps its id, and is signed as *exempt*. Holders do not apply a purge from before any leap to it, nor to its edits. The mark is the top bit of the text rules, which the signature covers and the sum does not. Released readers take any value there, and an app signs it like any other byte.
+A later purge still deletes the post: its sweep lists it, and after a leap its cutoff applies as well. A post that is still pending is held by every cutoff, as before.
+
+| Option | Verdict |
+|---|---|
+| Always leap, and recall the id of epoch 0 | Twice the slots. A returning original would lose its edits and replies, and a deleted one would stay public. |
+| The device publishes the post again when its recheck finds it purged | It is missing for hours or days, and for good if the device is off. No gateway could. |
+| A leap voids the purges before it | A returner has the purge already, and may copy the post before the leap. The mark must travel with the post. |
+| A new flag in the record | Released modules would refuse every answer that has such a post. |
+| **A mark in the text rules** | Chosen. |
+
+We had rejected "holders spare what came after the gap", since the cutoff and the id still make a tombstone that readers accept. That is so, but only a hostile holder makes it. So the leap stays wherever it can be taken.
+
+**A wrong guess.** That a post which has been online throughout never needs the hold. While its shard is flagged, a purge may run beyond a cut, and be the later of the two. So one that has met a flag is still held.
+
+**Cost.** 0 bytes. An exempt post that a later sweep misses, as on a replica that is away, outlives that purge unless a leap or a loss has raised its epoch. An app's dated post is exempt whenever its peer cannot read a whole list of its purges in a second.
+
+**What is left.** One hostile holder can apply the purge that has come back (`TestKnownBugAHostileHolderAppliesALostPurgeToAnExemptPost`). After a second loss of one shard, a purge from between the two has an epoch from which nothing is exempt.
+
+**Tests.** `TestALostPurgeThatReturnsSparesAnImportWhoseWordsWereLostToo`, `…SparesAnAppsImport`, `…SparesAnImportThatWasConfirmedUnderTheFlag`, `TestAFarDevicesFirstDatedPostAfterALossIsNeitherHeldNorLost`, `TestHoldersApplyToAnExemptPostOnlyThePurgesAfterALeap`.
