@@ -339,3 +339,7 @@ We raised the limit to 30 GiB in the running processes as the traffic ended. One
 
 **Questions.** On a new seed, is any range still stuck, now that stray profiles are paced? Are the audit's first searches after the silence whole? Both fixes were made on small networks.
 Do the lab's widths work on many machines? That must be known before the full size is paid for.
+
+## 400,000 peers through the audit
+
+**Questions.** With the same code and a new seed, are the promises kept at full size? No run of today's design has reached its audit there. Do busy words' posts keep up, and where does the time go after the work on the tail?
