@@ -28,6 +28,8 @@ type logState struct {
 	followed, tipping bool
 	// Changes that are dated below from may go to shards whose logs it will not read.
 	from posting.ID
+	// Of the posts that are dated below promptFrom, the logs may name only the late ones.
+	promptFrom posting.ID
 }
 
 // changes are what a stream's subscriptions have heard.

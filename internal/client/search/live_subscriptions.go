@@ -45,9 +45,10 @@ type subscriptions struct {
 	heard changes
 	// upTo is the time up to which the logs had been read when it was last reading them all.
 	upTo time.Time
-	// busy says that a read since the last head has met many lanes or a swamped home, and spared that this was so
-	// at that head. News there never stops, and their holders are left alone.
-	busy, spared bool
+	// Lanes below promptFrom are too many for their tips or their new posts. They list only what heads cannot find.
+	promptFrom posting.ID
+	// low is the lowest ID that can be news.
+	low posting.ID
 	// posted says that all the shards that have been read have subscriptions that run, and started counts those.
 	posted  bool
 	started int
@@ -68,6 +69,8 @@ type subscription struct {
 	// seats is the number of holders that this read took, so that one is honest.
 	seats int
 	stop  func()
+	// lateOnly says that it runs without tips, and that its logs leave out the posts that are not late.
+	lateOnly bool
 	// followed says that it has all its seats, or is only replacing one. The rest are its Tail's.
 	followed bool
 	upTo     time.Time
@@ -92,27 +95,38 @@ func noteRead(ctx context.Context, g *gather, got *gathered) {
 	if !ok || !got.usable() {
 		return
 	}
-	isWide := shard.WidthAt(got.handovers, posting.OrderAt(g.networkNow())) > wire.MaxWatchedWidth
-	what, relays := hotQuery{g.read.Shard, g.read.Filter}, g.relaysKnown()
+	seats, isFirstPage := max(g.NeedsToConfirm(), ring.Quorum), g.read.IsFirstPage()
+	read := subscription{what: hotQuery{g.read.Shard, g.read.Filter}, peers: g.Holders(), seats: seats}
+	if relays := g.relaysKnown(); isFirstPage && len(relays) > 0 {
+		read.relayed, read.peers, read.seats = true, relays, relaySeats
+	}
+	v.add(&read, isFirstPage)
+}
+
+// noteSkippedHome does so for an outline, since only the home can tell of what follows its lanes.
+func noteSkippedHome(ctx context.Context, what hotQuery, isFirstPage bool) {
+	if v, ok := ctx.Value(subscriptionsKey{}).(*subscriptions); ok {
+		v.add(&subscription{what: what, seats: ring.Confirming}, isFirstPage)
+	}
+}
+
+// add takes what a read has shown of a shard.
+func (v *subscriptions) add(read *subscription, isFirstPage bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.readsToGo = max(v.readsToGo-1, 0)
-	if !g.read.IsFirstPage() && v.isRelayed(what.filter) {
+	if !isFirstPage && v.isRelayed(read.what.filter) {
 		return // a crowd must not gather at the holders
 	}
-	relayed := g.read.IsFirstPage() && len(relays) > 0
-	v.busy = v.busy || !relayed && isWide
-	if s := v.all[what]; s != nil && s.relayed != relayed {
-		v.dismiss(func(other *subscription) bool { return other.what.home.Home == what.home.Home })
+	if s := v.all[read.what]; s != nil && s.relayed != read.relayed {
+		v.dismiss(func(other *subscription) bool { return other.what.home.Home == read.what.home.Home })
 	}
-	if v.all[what] == nil {
+	if v.all[read.what] == nil {
 		v.pause()
-		v.all[what] = &subscription{what: what, relayed: relayed}
+		v.all[read.what] = read
 	}
-	s := v.all[what]
-	if s.readAt, s.peers, s.seats = time.Now(), g.Holders(), max(g.NeedsToConfirm(), ring.Quorum); relayed {
-		s.peers, s.seats = relays, relaySeats
-	}
+	s := v.all[read.what]
+	s.readAt, s.peers, s.seats = time.Now(), read.peers, read.seats
 }
 
 // isRelayed reports whether any of a query's terms has relays. It needs mu.
@@ -125,30 +139,23 @@ func (v *subscriptions) isRelayed(filter shard.Filter) bool {
 	return false
 }
 
-// noteSkippedHome keeps a live search awake, since only the home could tell of what follows its lanes.
-func noteSkippedHome(ctx context.Context) {
-	if v, ok := ctx.Value(subscriptionsKey{}).(*subscriptions); ok {
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		v.busy = true
-	}
-}
-
 // post follows a head. It starts the subscriptions that are lacking, and stops those that the last complete pass,
-// which began some time ago, has not needed.
-func (v *subscriptions) post(ctx context.Context, ago time.Duration) {
+// which began some time ago, has not needed. The stream has no use for lanes that end below low.
+func (v *subscriptions) post(ctx context.Context, ago time.Duration, low posting.ID) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.spared, v.busy = v.busy, false
+	v.low = low
 	v.addLanes()
-	v.dismiss(func(s *subscription) bool { return v.spared || time.Since(s.readAt)-unreadFor > ago })
-	v.posted = !v.spared && v.readsToGo == 0 && v.canAfford()
+	v.dismiss(func(s *subscription) bool { return time.Since(s.readAt)-unreadFor > ago })
+	v.noteWidths()
+	v.posted = v.readsToGo == 0 && v.canAfford()
 	for _, s := range v.all {
 		if !v.posted || s.stop != nil {
 			continue
 		}
 		tail := v.NewTail(s.what.home, s.what.filter, s.relayed, s.seats, v.upTo)
-		tail.watcher, tail.request.LateOnly = v, s.relayed
+		s.lateOnly = s.relayed || v.isAmongMany(s)
+		tail.watcher, tail.request.LateOnly = v, s.lateOnly
 		its, stop := context.WithCancel(ctx)
 		s.stop, s.upTo = stop, v.upTo
 		v.started++
@@ -172,6 +179,28 @@ func (v *subscriptions) addLanes() {
 			v.all[what].readAt = time.Now()
 		}
 	}
+}
+
+// noteWidths finds the last epoch with many lanes, and stops the subscriptions that must begin anew for it.
+// It needs mu.
+func (v *subscriptions) noteWidths() {
+	v.promptFrom = posting.ID{}
+	for what := range v.all {
+		if what.home.IsLane() && what.home.Lane > fewLanes {
+			v.promptFrom = higher(v.promptFrom, posting.LastAt(what.home.Range.Last()))
+		}
+	}
+	for _, s := range v.all {
+		if s.stop != nil && !s.lateOnly && v.isAmongMany(s) {
+			v.halt(s)
+			v.all[s.what] = &subscription{what: s.what, readAt: s.readAt, peers: s.peers, seats: s.seats}
+		}
+	}
+}
+
+// isAmongMany needs mu.
+func (v *subscriptions) isAmongMany(s *subscription) bool {
+	return s.what.home.IsLane() && s.what.home.Range.Last() <= v.promptFrom.Order()
 }
 
 // canAfford reports whether the upload allows them. Only a feed that has none yet is turned away. It needs mu.
@@ -202,14 +231,18 @@ func (v *subscriptions) heardUpTo() time.Time {
 // dismiss needs mu.
 func (v *subscriptions) dismiss(which func(*subscription) bool) {
 	for what, s := range v.all {
-		if !which(s) {
-			continue
+		if which(s) {
+			v.halt(s)
+			delete(v.all, what)
 		}
-		v.pause()
-		if delete(v.all, what); s.stop != nil {
-			s.stop()
-			v.started--
-		}
+	}
+}
+
+// halt needs mu.
+func (v *subscriptions) halt(s *subscription) {
+	if v.pause(); s.stop != nil {
+		s.stop()
+		v.started--
 	}
 }
 
@@ -233,7 +266,7 @@ func (v *subscriptions) follow(ctx context.Context, s *subscription, tail *Tail)
 	for v.takeTurn(ctx, s, tail); ctx.Err() == nil; {
 		v.mu.Lock()
 		hurry := v.hurry
-		if s.relayed || time.Now().Before(v.tiplessUntil) {
+		if s.relayed || !s.lateOnly && time.Now().Before(v.tiplessUntil) {
 			next = earlier(next, time.Now().Add(busyTurn))
 		}
 		v.mu.Unlock()
@@ -270,13 +303,13 @@ func (v *subscriptions) takeTurn(ctx context.Context, s *subscription, tail *Tai
 	if ctx.Err() != nil { // it has been stopped
 		return
 	}
-	s.lanes = tail.Lanes()
+	s.lanes = without(tail.Lanes(), func(lane shard.Shard) bool { return lane.Range.Last() < v.low.Order() })
 	if slices.ContainsFunc(s.lanes, func(lane shard.Shard) bool { return v.all[hotQuery{lane, s.what.filter}] == nil }) {
 		v.pause() // so that its log is read from before it opened
 		v.stir()
 	}
 	s.upTo, _ = tail.HeardUpTo()
-	if s.handed, s.followed = tail.Handed(), tail.Vacant() == 0; !s.followed && !s.relayed {
+	if s.handed, s.followed = tail.Handed(), tail.Vacant() == 0; !s.followed && !s.lateOnly {
 		v.standDown()
 		v.stir()
 	}
@@ -371,7 +404,7 @@ func (v *subscriptions) report() changes {
 	defer v.mu.Unlock()
 	c := v.heard
 	v.heard = changes{}
-	c.followed, c.tipping = v.posted, !v.busy && !time.Now().Before(v.tiplessUntil)
+	c.followed, c.tipping, c.promptFrom = v.posted, !time.Now().Before(v.tiplessUntil), v.promptFrom
 	for _, s := range v.all {
 		c.followed, c.tipping = c.followed && s.followed, c.tipping && !s.relayed
 		if s.handed > 0 {
@@ -379,7 +412,7 @@ func (v *subscriptions) report() changes {
 		}
 	}
 	c.tipping = c.tipping && c.followed
-	if v.spared || hot.Age(v.heardUpTo()) > wire.ChangesKept {
+	if hot.Age(v.heardUpTo()) > wire.ChangesKept {
 		c.from = shard.Top()
 	}
 	return c

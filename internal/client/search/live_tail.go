@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -13,8 +14,12 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-// relayedWithin bounds how much later one relay has a change than another. Holders differ by settledAfter at most.
-const relayedWithin = 30 * time.Second
+const (
+	// relayedWithin bounds how much later one relay has a change than another. Holders differ by settledAfter at most.
+	relayedWithin = 30 * time.Second
+	// listsPerTurn have room for what a lane takes in a round of the seats, from its writers and from a drain.
+	listsPerTurn = 6
+)
 
 // Tail reads the logs that several peers keep of one shard's changes, each in its turn, so that one honest peer is
 // enough. It is not safe for concurrent use.
@@ -25,7 +30,7 @@ type Tail struct {
 	fromRelays bool
 	// seats are in the order in which they are to be asked.
 	seats []*seat
-	// watcher, if set, pays for each request, and takes the holders' tips.
+	// watcher, if set, pays for each request. It takes the holders' tips, unless it wants only late posts.
 	watcher *subscriptions
 }
 
@@ -38,7 +43,8 @@ type seat struct {
 	// It has listed every change that arrived between since and upTo.
 	since, upTo time.Time
 	handed      uint64
-	lanes       []shard.Handover
+	// lanes are those of its last reply, and lanesBefore those of the one before.
+	lanes, lanesBefore []shard.Handover
 }
 
 // tipper is the holder that may send tips under some ticket.
@@ -81,23 +87,41 @@ func (t *Tail) HeardUpTo() (all, anyOne time.Time) {
 	return all, anyOne
 }
 
-// Handed is the highest wire.Watching.Handed that any of the peers gives.
+// Handed returns the last order whose changes may go to shards other than this one and its Lanes, by any peer's word.
 func (t *Tail) Handed() (last uint64) {
 	for _, s := range t.seats {
 		last = max(last, s.handed)
+		for _, h := range s.lanesBefore { // the other peers have been asked since
+			if h.Width > t.widthAt(h.Range.Start) && slices.Contains(s.lanes, h) {
+				last = max(last, h.Range.Last())
+			}
+		}
 	}
 	return last
 }
 
-// Lanes returns those that any of the peers names. Their logs must be read too.
+// Lanes returns those whose logs must be read too.
 func (t *Tail) Lanes() (lanes []shard.Shard) {
+	var epochs []uint64
 	for _, s := range t.seats {
 		for _, h := range s.lanes {
-			isKnown := func(lane shard.Shard) bool { return slices.Contains(lanes, lane) }
-			lanes = append(lanes, slices.DeleteFunc(t.request.Shard.Children(h), isKnown)...)
+			if start := h.Range.Start; !slices.Contains(epochs, start) {
+				epochs = append(epochs, start)
+				lanes = append(lanes, t.request.Shard.Children(shard.Lanes(start, t.widthAt(start)))...)
+			}
 		}
 	}
 	return lanes
+}
+
+// widthAt takes one peer's word for a few lanes only, or a liar could make every follower read hundreds of logs.
+func (t *Tail) widthAt(order uint64) uint8 {
+	var widest, seconded uint8
+	for _, s := range t.seats {
+		width := shard.WidthAt(s.lanes, order)
+		widest, seconded = max(widest, width), max(seconded, min(widest, width))
+	}
+	return max(seconded, min(widest, fewLanes))
 }
 
 // AskNext asks the peer whose turn it is. If that fails, it vacates the seat and returns the peer.
@@ -141,7 +165,7 @@ func (t *Tail) Fill(ctx context.Context, peers []peerid.Peer, tried []peerid.ID,
 		}
 		s := t.seats[i]
 		s.peer, s.token, tried = peer, transport.Token{}, append(tried, peer.ID)
-		if t.watcher != nil && !t.fromRelays {
+		if t.watcher != nil && !t.request.LateOnly {
 			s.ticket = t.newTicket(tipper{peer.ID, t.watcher})
 		}
 		if t.ask(ctx, s, t.request, overlap, got) != wire.WatchKept {
@@ -163,44 +187,57 @@ func (r *Reader) newTicket(of tipper) uint64 {
 	}
 }
 
-// ask takes silence for a refusal, and a forged tombstone too.
+// ask reads a peer's log from its seat's place. It takes silence for a refusal, and a forged tombstone too.
 func (t *Tail) ask(
 	ctx context.Context, s *seat, request wire.Watch, overlap time.Duration, got *Changes,
 ) wire.WatchState {
-	if t.watcher != nil {
-		t.watcher.pay(ctx, watchBytes)
+	var began time.Time
+	for lists := 1; ; lists++ {
+		if t.watcher != nil {
+			t.watcher.pay(ctx, watchBytes)
+		}
+		began = cmp.Or(began, time.Now())
+		reply, err := t.list(ctx, s, &request, overlap)
+		if err != nil || reply.State == wire.WatchKept && !t.take(&reply, got) {
+			return wire.WatchRefused
+		}
+		if reply.State != wire.WatchKept {
+			return reply.State
+		}
+		if request.Below = reply.Rest; reply.Rest > 0 && !t.fromRelays && lists < listsPerTurn {
+			continue
+		}
+		if reply.Lacks > 0 {
+			t.noteGap(s, time.Now().Add(-time.Duration(request.Seconds-min(reply.Lacks, request.Seconds))*time.Second), got)
+		}
+		s.upTo, s.handed, s.lanes, s.lanesBefore = began, reply.Handed, reply.Lanes, s.lanes
+		return wire.WatchKept
 	}
+}
+
+// list completes a request, and sends it.
+func (t *Tail) list(ctx context.Context, s *seat, request *wire.Watch, overlap time.Duration) (wire.Watching, error) {
 	patience := Deadline + t.LinkGrace()
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	method, asked := wire.WatchMethod, time.Now()
+	method := wire.WatchMethod
 	if t.fromRelays {
 		method = wire.ChangesMethod
 	}
 	method.Token = &s.token
 	// The peer counts back from when it has the request, which may be at the end of our patience.
 	request.Ticket, request.Seconds = s.ticket, wire.WholeSeconds(hot.Age(s.upTo)+overlap+patience)
-	reply, err := method.Call(ctx, t.Endpoint, s.peer, request)
+	reply, err := method.Call(ctx, t.Endpoint, s.peer, *request)
 	if err == nil && reply.State == wire.WatchUnproven {
-		reply, err = method.Call(ctx, t.Endpoint, s.peer, request)
+		return method.Call(ctx, t.Endpoint, s.peer, *request)
 	}
-	if err != nil || reply.State != wire.WatchKept {
-		return reply.State
-	}
-	if !t.take(&reply, got) {
-		return wire.WatchRefused
-	}
-	if reply.Lacks > 0 {
-		t.noteGap(s, time.Now().Add(-time.Duration(request.Seconds-min(reply.Lacks, request.Seconds))*time.Second), got)
-	}
-	s.upTo, s.handed, s.lanes = asked, reply.Handed, reply.Lanes
-	return wire.WatchKept
+	return reply, err
 }
 
 // take reports false for a reply that no honest peer sends, or that is ahead of our clock.
 func (t *Tail) take(reply *wire.Watching, got *Changes) bool {
 	isOdd := func(h shard.Handover) bool { // a relay's log has its lanes' changes in it
-		return t.fromRelays || h.Width == 0 || h.Width > wire.MaxWatchedWidth || !t.request.Shard.Allows(h)
+		return t.fromRelays || h.Width == 0 || !t.request.Shard.Allows(h)
 	}
 	if len(reply.IDs) > wire.MaxChangedIDs || len(reply.Tombstones)+len(reply.Edits) > wire.MaxChangedTombstones ||
 		len(reply.Lanes) > wire.MaxWatchedEpochs || slices.ContainsFunc(reply.Lanes, isOdd) {

@@ -162,7 +162,8 @@ func (w *watch) turn() (t turn) {
 
 // needsHead reports whether a turn must read the head, since hints alone will not do.
 func (w *watch) needsHead(now time.Time) bool {
-	return !w.opened || !w.logs.tipping || w.sparesReplicas() || w.headFailures > 0 || w.untilPass(now) <= 0
+	namesAll := w.logs.tipping && w.settled.Compare(w.logs.promptFrom) >= 0
+	return !w.opened || !namesAll || w.sparesReplicas() || w.headFailures > 0 || w.untilPass(now) <= 0
 }
 
 func (w *watch) turnWithHead(now time.Time) (t turn) {

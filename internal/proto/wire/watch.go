@@ -43,9 +43,7 @@ const (
 	MaxChangedIDs = 640
 	// MaxChangedTombstones does so too. It counts deletes and edits, which are both short.
 	MaxChangedTombstones = 160
-	// MaxWatchedWidth is the most lanes of an epoch whose logs are read. Any more have too many deletes to list.
-	MaxWatchedWidth = 4
-	// LanesWatchedFor is how long after the epoch that goes on. No stream remembers so many posts for longer.
+	// LanesWatchedFor is how long after their epoch a home names lanes. Their writers go by the home before that ends.
 	LanesWatchedFor = 30 * time.Minute
 	// MaxWatchedEpochs are those of that time, the present one and the next.
 	MaxWatchedEpochs = 4
@@ -64,6 +62,8 @@ type Watch struct {
 	Seconds uint16 `cbor:"4,keyasint,omitzero"`
 	// LateOnly leaves out the posts that are not late.
 	LateOnly bool `cbor:"5,keyasint,omitzero"`
+	// Below, if set, is the Rest of a list that was full.
+	Below uint64 `cbor:"6,keyasint,omitzero"`
 }
 
 // Span returns how far back the changes go.
@@ -98,6 +98,8 @@ type Watching struct {
 	Edits      []Edited `cbor:"8,keyasint,omitzero"`
 	// Lacks is how many of the oldest seconds may have had changes that are not listed.
 	Lacks uint16 `cbor:"4,keyasint,omitzero"`
+	// Rest, if set, is a place in a holder's log below which it can list more of those seconds.
+	Rest uint64 `cbor:"9,keyasint,omitzero"`
 	// Lanes are a home's latest widths, whose lanes have the changes of their epochs in their own logs.
 	Lanes []shard.Handover `cbor:"7,keyasint,omitzero"`
 	// Handed is the last order of any other hand-over. Changes up to that may go elsewhere.

@@ -3,7 +3,6 @@ package relay
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -140,7 +139,13 @@ func (r *Relay) serveChanges(ctx context.Context, _ peerid.Peer, request wire.Wa
 	ctx, cancel := context.WithTimeout(ctx, coldWait)
 	defer cancel()
 	async.Await(ctx, log.ready)
-	return log.list(&request, time.Now()), nil
+	reply := log.list(&request, time.Now())
+	// Many lanes can have more changes than a page has posts. Such a list yields to the usual page, as a long page does.
+	isLong := len(reply.IDs)+len(reply.Tombstones)+len(reply.Edits) > hot.UsualDepth
+	if isLong && r.Endpoint.Strained() && r.Endpoint.ShortItself() {
+		return wire.Watching{}, transport.ErrBusy
+	}
+	return reply, nil
 }
 
 // logFor fails if there have been too many new ones.
@@ -173,7 +178,7 @@ func (r *Relay) keepLog(key relayKey, log *changeLog) {
 	tail, beReady := r.Reader.NewTail(key.home, key.filter, !fromHolders, seats, log.since), sync.OnceFunc(func() {
 		close(log.ready)
 	})
-	lanes := map[shard.Shard]*search.Tail{}
+	lanes := laneLogs{}
 	for kept := log; kept == log; kept, _ = r.logs.Peek(key) {
 		before, _ := tail.HeardUpTo()
 		turns := []logTurn{r.takeLogTurn(tail, sources)}
@@ -201,24 +206,6 @@ func (r *Relay) takeLogTurn(tail *search.Tail, sources func() []peerid.Peer) (tu
 	_, turn.heardAt = tail.HeardUpTo()
 	turn.handed = tail.Handed()
 	return turn
-}
-
-// followLanes takes a turn at each of the lanes that a home names. It reads a new one's log from some time on.
-func (r *Relay) followLanes(
-	tails map[shard.Shard]*search.Tail, named []shard.Shard, filter shard.Filter, from time.Time,
-) []logTurn {
-	maps.DeleteFunc(tails, func(lane shard.Shard, _ *search.Tail) bool { return !slices.Contains(named, lane) })
-	turns := make([]logTurn, len(named))
-	var asking sync.WaitGroup
-	for i, lane := range named {
-		if tails[lane] == nil {
-			tails[lane] = r.Reader.NewTail(lane, filter, false, ring.Confirming, from)
-		}
-		tail, holders := tails[lane], func() []peerid.Peer { return r.Reader.LookUpHolders(r.ctx, lane.Position()) }
-		asking.Go(func() { turns[i] = r.takeLogTurn(tail, holders) })
-	}
-	asking.Wait()
-	return turns
 }
 
 func joinTurns(turns []logTurn) logTurn {

@@ -23,6 +23,8 @@ const listingWork text.Work = 2_000_000
 type arrival struct {
 	key shard.Key
 	age time.Duration
+	// place is its sequence number in the log.
+	place uint64
 }
 
 // arrivals returns what has been stored at a position within some span, newest first.
@@ -44,7 +46,7 @@ func (l *changelog) arrivals(
 	if reach = min(changesKept, now.Sub(l.began)); len(l.changes) == maxChangesKept {
 		reach = min(reach, now.Sub(l.changes[0].at))
 	}
-	for _, c := range slices.Backward(l.changes[:max(end, l.first)-l.first]) {
+	for i, c := range slices.Backward(l.changes[:max(end, l.first)-l.first]) {
 		age := now.Sub(c.at)
 		if age > within {
 			break
@@ -56,7 +58,7 @@ func (l *changelog) arrivals(
 			return found, min(reach, age), nil
 		}
 		if key, synced := l.synced[c.tag]; synced {
-			found = append(found, arrival{key, age})
+			found = append(found, arrival{key, age, l.first + uint64(i)})
 		}
 	}
 	return found, reach, nil
@@ -76,7 +78,11 @@ func (r *Replica) listChanges(
 	err = r.Store.View(func(tx store.Reader) error {
 		listHanded(tx, s, reply, now)
 		for _, a := range arrivals {
+			if request.Below > 0 && a.place >= request.Below {
+				continue
+			}
 			if isFull() {
+				reply.Rest = a.place + 1
 				reply.EndAt(a.age, request)
 				break
 			}
@@ -148,7 +154,7 @@ func listHanded(tx store.Reader, s shard.Shard, reply *wire.Watching, now time.T
 		reply.Tipless = reply.Tipless || h.Width > 0 && h.Range.Last() > posting.OrderAt(now.Add(-settlesIn))
 		isLatest := h.Range.Last() > posting.OrderAt(now.Add(-wire.LanesWatchedFor))
 		switch {
-		case h.Width == 0 || h.Width > wire.MaxWatchedWidth || !isLatest:
+		case h.Width == 0 || !isLatest:
 			reply.Handed = h.Range.Last()
 		case shard.WidthAt(reply.Lanes, h.Range.Start) == 0: // the widest comes first
 			reply.Lanes = append(reply.Lanes, h)

@@ -1,14 +1,12 @@
 package load_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/node"
@@ -30,7 +28,7 @@ func TestATagThatIsJustTooBusyForItsHomeGetsOneLane(t *testing.T) {
 }
 
 // The drain and the new posts are more than one list of changes holds.
-func TestKnownBugAStreamSkipsItsOlderDatesWhenItsTagGetsALane(t *testing.T) {
+func TestAStreamSkipsNoDatesWhenItsTagGetsALane(t *testing.T) {
 	Long(t)
 	InEmptyWorld(t, func(cfg *node.Config) { cfg.SmallShards = false }, func(t *testing.T, w *World) {
 		w.Rate = 10000
@@ -38,13 +36,10 @@ func TestKnownBugAStreamSkipsItsOlderDatesWhenItsTagGetsALane(t *testing.T) {
 		phone := w.Phone()
 		s := w.Watch(phone, "#tide")
 		w.PublishAround([]*Peer{phone}, 1400, time.Second/28, func(int) api.Draft { return api.Draft{Text: "#tide"} })
-		knownbug.Always(t, func() error {
-			s.Mu.Lock()
-			defer s.Mu.Unlock()
-			if len(s.Skips) > 0 {
-				return fmt.Errorf("it says %v", s.Said)
-			}
-			return nil
-		})
+		s.Mu.Lock()
+		defer s.Mu.Unlock()
+		if len(s.Skips) > 0 {
+			t.Errorf("it says %v", s.Said)
+		}
 	})
 }
