@@ -32,10 +32,14 @@ func (r *Relay) fetch(
 		method.ReplyBytes += max(int(read.Limit)-len(held), hot.UsualPage/2) * search.RecordBytes
 	}
 	method.Spared = true // there is another parent or voter
-	reply, err := method.Call(ctx, r.Endpoint, from, pageRequest{Body: read})
+	ask := func(read wire.Read) (pageReply, error) {
+		return method.Call(ctx, r.Endpoint, from, pageRequest{Body: read})
+	}
+	reply, err := ask(read)
 	if err != nil {
 		return hot.Page{}, &wire.Page{}, err
 	}
+	reply = search.Finished(reply, read, ask)
 	page, err := r.Reader.Verified(ctx, t.home, t.matcher, &reply.Body, held)
 	if err == nil {
 		return page, &reply.Body, nil

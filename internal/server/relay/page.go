@@ -7,8 +7,12 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/hot"
+	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
+
+// recordsPerMessage leaves room for a ballot and a few tombstones.
+const recordsPerMessage = transport.MaxMessageBytes * 3 / 4
 
 // relayPage is a page that this peer has. It never changes.
 type relayPage struct {
@@ -128,21 +132,17 @@ func (p *relayPage) answer(read *wire.Read) wire.Page {
 	if read.Brief {
 		return reply
 	}
-	// A reference does not show on which side of the cursor a tie lies.
-	matches := hot.UpTo(p.Matches, posting.LastAt(read.High.Order()))
-	ties, size := len(matches)-len(hot.UpTo(matches, read.High)), 0
-	end := min(len(matches), ties+int(read.Limit))
-	// Nor does it show on which side of the page's end, so votes prove only whole runs of ties.
-	for p.isSigned() && 0 < end && end < len(matches) && matches[end].ID.Order() == matches[end-1].ID.Order() {
-		end++
-	}
-	for _, record := range matches[:end] {
+	size := 0
+	for _, record := range p.matchesFor(read) {
 		switch ref := wire.RefOf(record.ID, record.Sum); {
-		case size > wire.MaxPageBytes && len(reply.Records) >= hot.UsualPage: // so many always fit a message
-		case !slices.Contains(read.Have, ref):
+		case slices.Contains(read.Have, ref):
+			if len(reply.Ballot.Votes) == 0 {
+				reply.Refs = append(reply.Refs, ref)
+			}
+		case reply.Unfinished || size+len(record.Raw) > recordsPerMessage:
+			reply.Unfinished = true
+		default:
 			reply.Records, size = append(reply.Records, record.Raw), size+len(record.Raw)
-		case len(reply.Ballot.Votes) == 0:
-			reply.Refs = append(reply.Refs, ref)
 		}
 	}
 	for _, tombstone := range p.Tombstones[:min(len(p.Tombstones), wire.FewShadows)] {
@@ -151,4 +151,25 @@ func (p *relayPage) answer(read *wire.Read) wire.Page {
 		}
 	}
 	return reply
+}
+
+// matchesFor returns those that answer a read. Beyond a usual page of them, the ones to be sent are bounded by size.
+func (p *relayPage) matchesFor(read *wire.Read) []*posting.Record {
+	// A reference does not show on which side of the cursor a tie lies.
+	matches := hot.UpTo(p.Matches, posting.LastAt(read.High.Order()))
+	ties := len(matches) - len(hot.UpTo(matches, read.High))
+	end := ties
+	for sent, size := 0, 0; end < min(len(matches), ties+int(read.Limit)); end++ {
+		if record := matches[end]; !slices.Contains(read.Have, wire.RefOf(record.ID, record.Sum)) {
+			if size > wire.MaxPageBytes && sent >= hot.UsualPage {
+				break
+			}
+			sent, size = sent+1, size+len(record.Raw)
+		}
+	}
+	// Nor does it show on which side of the page's end, so votes prove only whole runs of ties.
+	for p.isSigned() && 0 < end && end < len(matches) && matches[end].ID.Order() == matches[end-1].ID.Order() {
+		end++
+	}
+	return matches[:end]
 }
