@@ -115,7 +115,7 @@ func (c coverage) mayBeSuperseded(r *posting.Record, p *pool) bool {
 	due := r.Kind != posting.Post || r.ID.Order() <= posting.OrderAt(p.verifier.Now().Add(-hot.NotYetDue))
 	holds := func(s *source) bool { return len(s.mayHold([]posting.ID{r.ID})) > 0 }
 	unread := (c.responded || c.cutShort) && slices.ContainsFunc(c.unread, holds)
-	return slices.Contains(c.unweighed, wire.MarkOf(r.ID)) || due && unread
+	return slices.Contains(c.unweighed, wire.MarkOf(r.ID)) || due && (unread || p.lingers(r))
 }
 
 // page cuts the results to a limit, and says where the search goes on, if it does.

@@ -58,7 +58,9 @@ func (g *gather) handoversOf(pages []rankedPage, floor posting.ID, enough standa
 		lacking := without(pages, func(p rankedPage) bool {
 			return g.read.Shard.OrderOf(p.Body.Floor) > h.Range.Last() || slices.Contains(p.Body.Handovers, h)
 		})
-		mayBeHidden := len(lacking) == ring.Confirming && g.NeedsToConfirm() == ring.Confirming
+		// Two replicas and both standbys can lack a true one, and a flagged page rests on any three of those.
+		mayBeHidden := len(lacking) == ring.Confirming || len(lacking) < ring.Confirming && !g.read.Admitting
+		mayBeHidden = mayBeHidden && g.NeedsToConfirm() == ring.Confirming
 		switch denied := len(lacking) > 0 && enough(lacking, len(pages)); {
 		case denied && !mayBeHidden:
 		case n >= g.Needs():
@@ -164,6 +166,33 @@ func (s *scan) lookInto(ctx context.Context, in []shard.Shard) evidence {
 		return onlyShadows
 	}
 	return noRecord
+}
+
+// noteLingering ends a read that has no page, and so leads to no child. A post that has yet to be drained may have its
+// tombstone in one that any holder or contact has named.
+func (g *gather) noteLingering() {
+	var named []shard.Handover
+	for _, a := range g.Heard() {
+		named = append(named, a.Body.Handovers...)
+	}
+	posts := g.askedBetween(g.read.Low, g.read.High)
+	g.pool.mu.Lock()
+	defer g.pool.mu.Unlock()
+	if g.read.Shard.IsHome() {
+		named = append(named, g.pool.widths...)
+	}
+	for _, r := range posts {
+		isNamed := func(h shard.Handover) bool { return h.Range.Contains(g.read.Shard.OrderOf(r.ID)) }
+		if slices.Contains(g.received, refOf(r)) && slices.ContainsFunc(named, isNamed) {
+			g.pool.lingering[r.ID] = true
+		}
+	}
+}
+
+func (p *pool) lingers(r *posting.Record) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.lingering[r.ID]
 }
 
 // handoversShown counts the pages that show each hand-over of the range from a floor upwards.

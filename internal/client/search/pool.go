@@ -33,6 +33,8 @@ type pool struct {
 	widths []shard.Handover
 	// strays are valid records that the term's shards cannot hold.
 	strays map[wire.Ref]bool
+	// lingering are posts that a shard without a quorum has listed, though it may have handed their dates over.
+	lingering map[posting.ID]bool
 	// horizon is the nearest of those of its pages of people, and ranks are what rankOf has worked out.
 	horizon shard.Rank
 	ranks   map[*posting.Record]shard.Rank
@@ -48,7 +50,7 @@ func (r *Reader) newPool(home shard.Shard, matcher *shard.Matcher, low, high pos
 	return &pool{
 		verifier: r.Verifier, home: home, matcher: matcher, low: low, high: high,
 		known: map[wire.Ref]*posting.Record{}, newest: map[posting.ID]version{}, strays: map[wire.Ref]bool{},
-		sent: map[wire.Ref][]*posting.Record{},
+		sent: map[wire.Ref][]*posting.Record{}, lingering: map[posting.ID]bool{},
 	}
 }
 
@@ -211,10 +213,13 @@ func (p *pool) unlisted(refs []wire.Ref) (records []*posting.Record) {
 	return records
 }
 
-// absorb adds what another pool holds. Nobody may be using either.
-func (p *pool) absorb(other *pool) {
+// absorb adds what another pool holds, less the results that its own scan doubts. Nobody may be using either.
+func (p *pool) absorb(other *pool, its coverage) {
+	doubted := without(other.results(other.low), func(r *posting.Record) bool { return !its.mayBeSuperseded(r, other) })
 	for _, v := range other.newest {
-		p.add(v.Record)
+		if !slices.Contains(doubted, v.Record) {
+			p.add(v.Record)
+		}
 	}
 }
 
