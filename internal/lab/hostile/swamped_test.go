@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/wire"
@@ -78,18 +80,59 @@ func TestFourLiarsHideNothingFromTheReadersThatASwampedSetRefuses(t *testing.T) 
 	})
 }
 
-func TestKnownBugFourLiarsHideAPostBesideTwoBusyHolders(t *testing.T) {
+// lieBesideBusyHolders has four holders send empty pages, some refuse their records, and the rest keep silent.
+func (w *world) lieBesideBusyHolders(busy int) error {
+	holders, saved := w.holdersOf(wordShard()), w.plantUsualPosts()
+	w.corrupt(holders[:4], emptyPages())
+	w.corrupt(holders[4:4+busy], refuseRecords())
+	w.ignoreReadsAt(holders[4+busy:])
+	w.start()
+	return w.silentlyWrong(saved)
+}
+
+func refuseRecords() []trick {
+	return []trick{on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+		if read := c.request.Body; read.Shard == wordShard() && read.Limit > 0 && !read.Brief {
+			return wire.Reply[wire.Page]{}, transport.ErrBusy
+		}
+		return c.honest()
+	})}
+}
+
+func TestFourLiarsHideNoPostBesideTwoBusyHolders(t *testing.T) {
+	simulate(t, 12, func(w *world) { w.check(w.lieBesideBusyHolders(2)) })
+}
+
+func TestKnownBugFourLiarsHideAPostBesideOneBusyHolder(t *testing.T) {
 	simulate(t, 12, func(w *world) {
-		holders, saved := w.holdersOf(wordShard()), w.plantUsualPosts()
-		w.corrupt(holders[:4], emptyPages())
-		w.corrupt(holders[4:6], []trick{on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
-			if read := c.request.Body; read.Shard == wordShard() && read.Limit > 0 && !read.Brief {
-				return wire.Reply[wire.Page]{}, transport.ErrBusy
-			}
-			return c.honest()
-		})})
-		w.ignoreReadsAt(holders[6:])
-		w.start()
-		knownbug.Always(t, func() error { return w.silentlyWrong(saved) })
+		err := w.lieBesideBusyHolders(1)
+		knownbug.Always(t, func() error { return err })
 	})
+}
+
+func TestLiarsThatAreTooBusyForAnInventedPostFlagNoWord(t *testing.T) {
+	for name, c := range map[string]struct{ members, liars, silent int }{
+		"two of seven": {12, 2, 0}, "one beside two sleepers": {12, 1, 2}, "two of five": {5, 2, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, c.members, func(w *world) {
+				holders := w.from(wordShard().Position())[:min(c.members, overlay.RoutePeers)]
+				post := must(w.signerOf(w.writer).Post(time.Now().Add(-time.Hour), word))
+				w.plant(holders, shard.Entry{Shard: wordShard(), Record: post})
+				w.corrupt(holders[:c.liars], []trick{on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+					reply, err := c.honest()
+					if read := c.request.Body; read.Shard != wordShard() || read.Limit == 0 {
+						return reply, err
+					} else if !read.Brief {
+						return reply, transport.ErrBusy
+					}
+					reply.Body.Refs = append(reply.Body.Refs, wire.RefOf(posting.FirstAt(post.ID.Order()-1), post.Sum))
+					return reply, err
+				})})
+				w.ignoreReadsAt(holders[len(holders)-c.silent:])
+				w.start()
+				w.expect([]string{post.ID.String()})
+			})
+		})
+	}
 }
