@@ -63,7 +63,7 @@ The holder names them, and not the stream's own pages, so that a new epoch is ne
 
 At first a stream asked lanes only for late posts, since it reads the head anyway. But one that slept across the end of an epoch read no head afterwards, and missed the last posts until its next pass. So lanes list all matches, which is up to 1.3 kB a second for each and each seat.
 
-That stops at four lanes, by arithmetic. A tombstone has no words, so each follower gets all of a term's. If 5% of posts are deleted, four full lanes make 64 in the 8 s that one reply covers, and a reply holds 160.
+That stopped at four lanes, by arithmetic, [until the limit went](../bugs/live-searches/many-lanes-deafen-streams.md). A tombstone has no words, so each follower gets all of a term's. If 5% of posts are deleted, four full lanes make 64 in the 8 s that one reply covers, and a reply holds 160.
 The 48 lanes of a breaking event would make 600, which is 40 kB a second for each follower beside the 6 kB of its pages. And each root would ask 48 to 144 lanes at every tick.
 
 ## What is left

@@ -10,6 +10,10 @@ Found by a test that was written to check [ranks among readers](../../decisions/
 
 **Cost.** Three liars can now flag a word's answers, by referring to a post that does not exist and saying that they are busy.
 
-**Left.** If only one or two honest holders are awake, and have no upload even for a reader that insists, the four are still believed. Counting fewer refusals would let one or two liars flag any word. `TestKnownBugFourLiarsHideAPostBesideTwoBusyHolders` shows it.
+**Second fix, for two busy holders.** Counting any two refusals would let two liars flag any word. So they count only if at most four other pages came, and the reader first asks the standbys.
+Two liars then need a sleeper too, and with a crash they could already keep a word flagged. `TestFourLiarsHideNoPostBesideTwoBusyHolders` was an expected failure, and `TestLiarsThatAreTooBusyForAnInventedPostFlagNoWord` holds the price.
+
+**Left.** One busy holder beside four liars and two sleepers (`TestKnownBugFourLiarsHideAPostBesideOneBusyHolder`). A reader gets the same replies from one liar beside four honest holders and two sleepers, so it must flag both or neither.
+With 5% of members hostile and a fifth asleep, to flag both would let liars flag about 6% of all words (computed). To have the busy holder send one post as proof is no cure, since a liar can show one that it has kept from its fellows.
 
 **Tests.** `TestFourLiarsHideNothingFromTheReadersThatASwampedSetRefuses`, and the transcript `refusals.txt`.

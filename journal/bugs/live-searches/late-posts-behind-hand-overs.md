@@ -1,6 +1,6 @@
 # A stream missed late posts and deletes behind hand-overs
 
-Fixed in part.
+Fixed in part. What it left among many lanes was [fixed later](many-lanes-deafen-streams.md).
 
 **How it showed.** A stream that had lived through a flare, and then given a thousand more posts, never heard that a post of the flare was deleted. Nor did it give a late post of those dates. It had said `skipped` for them.
 

@@ -10,7 +10,10 @@
 
 On processes, the eight terms of one traced run each got one lane. In four runs every stream told of the delete.
 
-**Left.** The drain and the new posts together can be 900 IDs in the 10 s that a log is asked for, and a reply holds 640. That is a gap, so 7 of those 16 streams said `skipped` once, for the dates below their newest thousand posts. They went on reading the logs. The cure is to let a stream ask for the rest of a full list. `TestKnownBugAStreamSkipsItsOlderDatesWhenItsTagGetsALane` shows it.
+**Left.** The drain and the new posts together can be 900 IDs in the 10 s that a log is asked for, and a reply holds 640. That is a gap, so 7 of those 16 streams said `skipped` once, for the dates below their newest thousand posts. They went on reading the logs.
+
+**Second fix.** A full list names its place in the holder's log, and a stream or a root asks for the rest, up to five times. Seconds would not do as that place, since one batch of a drain has one time.
+`TestAStreamSkipsNoDatesWhenItsTagGetsALane` was an expected failure until then. On processes, none of four streams then said `skipped`, and all told of the delete, in one run.
 
 **Cost.** None was seen. The tests of flares pass as they were, but no large run was made.
 
