@@ -18,7 +18,6 @@ import (
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/data/source"
 	"github.com/murmur-search/murmur/internal/disk/store"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
@@ -176,23 +175,73 @@ func TestARowWithTheIDOfACorrectedPostBringsNoWordBack(t *testing.T) {
 	})
 }
 
-func TestKnownBugAnImportDeletesACorrectionThatIsPendingElsewhere(t *testing.T) {
+// correctOffline has another device import a file, and correct its post while this one acts.
+func (m mover) correctOffline(file string, meanwhile func(id string)) (laptop mover) {
+	laptop = m.onAnotherDevice()
+	laptop.importing(importFlags{}, file)
+	id := m.has("canoe 555")[0]
+	world.Offline(laptop.peer, true)
+	laptop.edit(id, "sold")
+	time.Sleep(time.Minute)
+	meanwhile(id)
+	world.Offline(laptop.peer, false)
+	time.Sleep(time.Minute)
+	return laptop
+}
+
+func TestACorrectionThatIsPendingElsewhereOutlivesAnImport(t *testing.T) {
 	asMover(t, func(m mover) {
-		laptop := m.onAnotherDevice()
-		laptop.importing(importFlags{}, m.table(firstRow))
-		id := m.has("canoe 555")[0]
-		world.Offline(laptop.peer, true)
-		laptop.edit(id, "sold")
-		m.importing(importFlags{}, m.table(editedRow))
-		world.Offline(laptop.peer, false)
-		m.w.Drain(laptop.peer)
-		time.Sleep(world.Due)
-		knownbug.Always(t, func() error {
-			if len(m.w.FindAll(m.peer, "sold", 10)) == 0 {
-				return errors.New("the correction is lost")
-			}
-			return nil
+		const inMinutes = "7,canoe 555,1999-03-01 09:00,\n"
+		for i, c := range []struct {
+			first, want string
+			then        func(m mover)
+		}{
+			{firstRow, "sold", func(mover) {}},
+			{inMinutes, "sold", func(mover) {}},
+			{firstRow, "gone", func(m mover) { m.edit(m.has("canoe 556")[0], "gone") }},
+			{firstRow, "unsold", func(m mover) {
+				m.importing(importFlags{}, m.table("7,unsold,1999-03-01 09:00:07,"+time.Now().Format(time.RFC3339)+"\n"))
+			}},
+		} {
+			m := m.as(fmt.Sprint("key", i))
+			laptop := m.correctOffline(m.table(c.first), func(string) {
+				m.importing(importFlags{}, m.table(editedRow))
+				c.then(m)
+			})
+			m.w.Drain(laptop.peer)
+			m.importing(importFlags{}, m.table(editedRow))
+			m.has(c.want)
+		}
+	})
+}
+
+func TestAPendingCorrectionOfADeletedPostGoesToNoOther(t *testing.T) {
+	asMover(t, func(m mover) {
+		laptop := m.correctOffline(m.table(firstRow), func(id string) {
+			m.importing(importFlags{}, m.table(firstRow+"8"+editedRow[1:]))
+			m.delete(id)
 		})
+		m.w.Drain(laptop.peer)
+		m.has("canoe 556")
+	})
+}
+
+func TestAPendingCorrectionIsHeldIfItsPostMayHaveBeenReplaced(t *testing.T) {
+	asMover(t, func(m mover) {
+		for i, files := range [][]string{
+			{m.threads("canoe 555"), m.threads("canoe 556")},
+			{m.table(firstRow[1:]), m.table(editedRow)},
+		} {
+			m := m.as(fmt.Sprint("key", i))
+			laptop := m.correctOffline(files[0], func(string) { m.importing(importFlags{newest: true}, files[1]) })
+			m.has("canoe 556")
+			held := world.Must(laptop.peer.Pending(m.w.Ctx))
+			if len(held) != 1 || held[0].Held != api.ByVersion {
+				t.Fatalf("case %d: the laptop has %+v", i, held)
+			}
+			world.Must(laptop.peer.Confirm(m.w.Ctx, held[0].ID))
+			m.has("sold")
+		}
 	})
 }
 

@@ -61,7 +61,7 @@ func (s *session) printPending(write api.PendingWrite) {
 
 func holdNote(hold api.Hold, id string) string { return strings.ReplaceAll(holdNotes[hold], "ID", id) }
 
-const heldEditNote = "Held: the date of this edit may be wrong, and another device may have edited the post too.\n" +
+const heldEditNote = "Held: another device may have edited this post later, or imported it in the place of another.\n" +
 	"To give the post this text, run 'murmur confirm ID'. To keep its text, cancel this."
 
 var holdNotes = map[api.Hold]string{

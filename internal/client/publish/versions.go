@@ -1,6 +1,8 @@
 package publish
 
 import (
+	"errors"
+
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/source"
 	"github.com/murmur-search/murmur/internal/disk/store"
@@ -8,6 +10,9 @@ import (
 
 // An import cannot see a delete that is pending on another device, and may publish a later edit of that post
 // meanwhile. So a delete that has had to wait looks for such edits before it ends.
+
+// followUp is for the other versions that imports have made of a deleted post.
+func (j *job) followUp() error { return errors.Join(j.deleteLaterEdits(), j.editSuccessor()) }
 
 // deleteLaterEdits puts their deletes in the outbox. One that may be another post's edit is held for the member.
 func (j *job) deleteLaterEdits() error {

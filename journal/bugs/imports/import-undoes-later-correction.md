@@ -12,6 +12,6 @@ A plan can wait for hours, for the rate or the network. So the import looks agai
 
 **Cost.** One more look at the network and the outbox for each post that is replaced.
 
-**Left.** An edit that is pending on another device, or comes between the last look and the delete, is lost with its post, as under any delete (`TestKnownBugAnImportDeletesACorrectionThatIsPendingElsewhere`). The cure is to replace by an edit that bears the source's date, so that the later one wins everywhere. That was not built: an edit keeps its payload, which holds the mark's time, and imports and late deletes track versions as separate posts.
+**Left,** and [since fixed](import-deletes-pending-correction.md) for a pending one. An edit that is pending on another device, or comes between the last look and the delete, is lost with its post, as under any delete (`TestKnownBugAnImportDeletesACorrectionThatIsPendingElsewhere`). The cure is to replace by an edit that bears the source's date, so that the later one wins everywhere. That was not built: an edit keeps its payload, which holds the mark's time, and imports and late deletes track versions as separate posts.
 
 **Tests.** `TestNoImportUndoesALaterCorrection`, `TestACorrectedPostIsKnownByItsMarkAmongThoseOfItsSecond`, `TestAnImportYieldsToACorrectionThatIsMadeWhileItRuns`. `TestAnEditAtTheSourceReplacesAnEarlierCorrection` has the other order.

@@ -26,7 +26,7 @@ const holds = {
   version: "is held, since the post may be a later edit of one that you deleted",
   profile: "is held, since another device has changed the same field, or removed the profile",
 };
-const editHolds = { version: "is held, since its date may be wrong, and another device may have edited the post too" };
+const editHolds = { version: "is held, since another device may have edited the post later, or imported it in the place of another" };
 const confirmations = { post: "Publish", edit: "Save", delete: "Delete", profile: "Save", purge: "Delete" };
 const moment = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
