@@ -179,11 +179,7 @@ func (m *member) expectPosts() {
 		}
 		receipt := Must(post.device.Receipt(m.Ctx, post.id))
 		if kept = append(kept, receipt); post.parent != "" {
-			parent := post.parent
-			if receipt.ID != post.id { // a post that is made anew follows its parent
-				parent = Must(post.device.Receipt(m.Ctx, post.parent)).ID
-			}
-			m.ExpectShown("reply:"+parent, receipt)
+			m.ExpectShown("reply:"+Must(post.device.Receipt(m.Ctx, post.parent)).ID, receipt)
 		}
 	}
 	m.ExpectShown("tide", kept...)

@@ -58,27 +58,6 @@ func TestAPostDatedAheadDoesNotEscapeAnotherDevicesDelete(t *testing.T) {
 	}
 }
 
-// The clock was put right between the two, so only the first is made anew.
-func TestKnownBugAReplyNamesTheCancelledIDOfAPostWithAWrongDate(t *testing.T) {
-	InWorld(t, 6, 100, func(t *testing.T, w *World) {
-		phone := w.Phone()
-		w.RestartOffline(phone, -time.Hour)
-		root := w.Pend(phone, api.Draft{Text: "ferry"})
-		Offline(phone, false)
-		held := w.ExpectHeld(phone, api.ByClock)[0]
-		w.Save(phone, api.Draft{Text: "late", Labels: []string{"reply:" + root.ID}})
-		Must(phone.Confirm(w.Ctx, held.ID))
-		time.Sleep(Due)
-		replies := w.FindAll(phone, "reply:"+Must(phone.Receipt(w.Ctx, root.ID)).ID, 1)
-		knownbug.Always(t, func() error {
-			if len(replies) == 0 {
-				return errors.New("the post has lost its reply")
-			}
-			return nil
-		})
-	})
-}
-
 // The clock was not behind the last time that the phone had heard, so its error has left no trace.
 func TestKnownBugAPostKeepsTheDateOfAClockThatARestartPutRight(t *testing.T) {
 	InWorld(t, 6, 100, func(t *testing.T, w *World) {
