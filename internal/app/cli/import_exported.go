@@ -21,6 +21,8 @@ type exportedRows struct {
 	unedited map[archive.Fingerprint][]uint64
 	// editedAtSource has the rows whose marks name an edit, by their minute.
 	editedAtSource map[int64][]api.Post
+	// named are the ids of their author's own posts that rows name.
+	named map[string]bool
 }
 
 // idOf returns the zero ID for a line that has none.
@@ -29,15 +31,19 @@ func idOf(encoded string) posting.ID {
 	return id
 }
 
-// content stands for all that makes a post's first version.
+// content stands for all that makes a post's first version, whatever ids its parents have got.
 func content(text string, at time.Time, labels []string, payload []byte) archive.Fingerprint {
-	return archive.Record{Text: text, Time: at, Native: &archive.Native{Labels: labels, Payload: payload}}.Fingerprint()
+	native := &archive.Native{Labels: roughLabels(labels), Payload: payload}
+	return archive.Record{Text: text, Time: at, Native: native}.Fingerprint()
 }
 
 func (rows *exportedRows) add(row archive.Record) {
 	if rows.lineages == nil {
 		rows.lineages, rows.unedited = map[posting.Lineage]bool{}, map[archive.Fingerprint][]uint64{}
-		rows.editedAtSource = map[int64][]api.Post{}
+		rows.editedAtSource, rows.named = map[int64][]api.Post{}, map[string]bool{}
+	}
+	for _, id := range ownPostsIn(row) {
+		rows.named[id] = true
 	}
 	if mark, hasMark := source.Parse(row.Native.Payload); hasMark && mark.Edited > 0 {
 		rows.editedAtSource[minuteOf(row.Time)] = append(rows.editedAtSource[minuteOf(row.Time)], markAndTimes(row))
@@ -90,7 +96,12 @@ func (rows *exportedRows) shiftedCopy(there []api.Post, row archive.Record) (_ a
 
 // planNative keeps a post that is there already out of the import, or taking that back would delete the original.
 func (s *survey) planNative(row archive.Record, there []api.Post) plan {
+	copies := slices.DeleteFunc(slices.Clone(there), func(other api.Post) bool {
+		return !s.restores || !other.Edited.IsZero() || !row.Native.Edited.IsZero() || roughPost(other) != roughRow(row)
+	})
 	switch other, found := s.versionAmong(there, row); {
+	case found && len(copies) > 0 && other.Edited.IsZero() && other.Time.After(row.Time): // an earlier run has restored it
+		return plan{draft: offerOf(other), copies: copies}
 	case found && other.Text == row.Text:
 		return yieldTo(other, alreadyThere)
 	case found:
@@ -102,7 +113,7 @@ func (s *survey) planNative(row archive.Record, there []api.Post) plan {
 		return yieldTo(other, otherVersion)
 	}
 	_, isFollow := row.Followed()
-	return plan{draft: api.Draft{
+	return plan{copies: copies, draft: api.Draft{
 		Text: row.Text, Time: row.Time, Labels: row.Native.Labels, Payload: row.Native.Payload,
 		UnlessDeleted: isFollow || s.heedsItsTime(row), EditOf: api.EditedAs(row.Native.ID, row.Native.Edited),
 		ExportedAs: row.Native.ID,
@@ -126,16 +137,18 @@ func (s *survey) versionAmong(there []api.Post, row archive.Record) (version api
 	}
 	// Nothing links an edit to a copy of its first version that has another id. Only their time does.
 	byTime := func(other api.Post) bool {
+		isRelabelled := len(ownPostsIn(row)) > 0 && !other.Edited.IsZero() // so that the row may not get its id
 		isMoved := isRedated || idOf(other.ID).Author() != id.Author()
 		isTimeRare := row.Time.Nanosecond() >= int(time.Millisecond) // a day or a second may have many posts
-		return isEdited && (isMoved || isTimeRare) && hasAllBut(row.Text, other) && !s.exported.accountFor(other)
+		return (isEdited && (isMoved || isTimeRare) || isRelabelled) &&
+			hasAllBut(row.Text, other) && !s.exported.accountFor(other)
 	}
 	for _, isVersion := range []func(api.Post) bool{byID, byText, byTime} {
 		if i := slices.IndexFunc(there, isVersion); i >= 0 {
 			return there[i], true
 		}
 	}
-	if isEdited || s.restores { // a restore finds its own copies by redate
+	if isEdited || isRedated {
 		return version, false
 	}
 	return s.exported.shiftedCopy(there, row)

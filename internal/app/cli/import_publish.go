@@ -52,6 +52,7 @@ type importer struct {
 	waiting, editing map[int64][]api.Post
 	otherRows        rowsByMinute
 	follows          followList
+	parents          parents
 
 	mu    sync.Mutex
 	state importState
@@ -109,7 +110,10 @@ func (im *importer) update(change func(*importState)) {
 // run offers every post of the file. Those that an earlier run saved cost only a look. Those that a delete holds
 // back are offered again, along with the other rows that it may be of.
 func (im *importer) run(ctx context.Context, found *survey) error {
-	err := im.publishEach(ctx, found, func(archive.Record) bool { return true })
+	parents, first, err := found.readParents(ctx)
+	if im.parents = parents; err == nil {
+		err = im.publishEach(ctx, found, first, func(post archive.Record) bool { return !parents.has(post) })
+	}
 	if err != nil || len(im.heldBack) == 0 {
 		return err
 	}
@@ -120,7 +124,7 @@ func (im *importer) run(ctx context.Context, found *survey) error {
 	if im.otherRows, err = found.rowsNear(ctx, seconds); err != nil {
 		return err
 	}
-	return im.publishEach(ctx, found, func(post archive.Record) bool {
+	return im.publishEach(ctx, found, nil, func(post archive.Record) bool {
 		row := post.Fingerprint()
 		if _, held := heldBack[row]; !held || len(im.otherRows.othersAt(post)) == 0 {
 			return false
@@ -133,10 +137,16 @@ func (im *importer) run(ctx context.Context, found *survey) error {
 	})
 }
 
-func (im *importer) publishEach(ctx context.Context, found *survey, wanted func(archive.Record) bool) error {
+// publishEach offers some rows, and then those of the file that are wanted.
+func (im *importer) publishEach(
+	ctx context.Context, found *survey, first []archive.Record, wanted func(archive.Record) bool,
+) error {
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(importWorkers)
 	turns := newTurns()
+	for _, post := range first {
+		workers.Go(func() error { return im.publish(ctx, turns, found, post) })
+	}
 	err := found.eachPost(ctx, func(post archive.Record) error {
 		if wanted(post) {
 			workers.Go(func() error { return im.publish(ctx, turns, found, post) })
@@ -146,8 +156,23 @@ func (im *importer) publishEach(ctx context.Context, found *survey, wanted func(
 	return cmp.Or(workers.Wait(), err) // the reading only sees the cancellation that a failure causes
 }
 
-// publish returns once the post is saved. If pending were enough, an import would fill the outbox.
-func (im *importer) publish(ctx context.Context, turns *turns, found *survey, post archive.Record) (err error) {
+// publish comes after the row's parents. One that fails never ends, so that no reply goes out without it.
+func (im *importer) publish(ctx context.Context, turns *turns, found *survey, post archive.Record) error {
+	parents := im.parents.of(post)
+	if !parents.await(ctx) {
+		return ctx.Err()
+	}
+	id, err := im.save(ctx, turns, found, post, parents)
+	if err == nil {
+		im.parents.end(post, id)
+	}
+	return err
+}
+
+// save returns once the post is saved. If pending were enough, an import would fill the outbox.
+func (im *importer) save(
+	ctx context.Context, turns *turns, found *survey, post archive.Record, parents parents,
+) (id string, err error) {
 	answered := time.Now()
 	var receipt api.Receipt
 	var p plan
@@ -155,6 +180,7 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 		if !planned {
 			p, err = im.planFor(ctx, found, post)
 			planned = err == nil
+			parents.relabel(&p, found.restores)
 		}
 		if planned && p.offers() {
 			receipt, err = im.offer(ctx, turns, p, receipt.State == api.Pending || receipt.State == api.Saved)
@@ -171,17 +197,17 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 		case errors.Is(err, api.ErrUnavailable) && !errors.Is(err, httpapi.ErrUnreachable):
 			reason = "waiting for the network; see 'murmur status'"
 		case err != nil:
-			return fmt.Errorf("%s: %w", post.Place(), err)
+			return "", fmt.Errorf("%s: %w", post.Place(), err)
 		case p.leftOut != "" && receipt.State != api.Pending:
 			im.update(func(s *importState) { s.leftOut = append(s.leftOut, leftOutPost{p.leftOut, post.Place(), p.rival}) })
-			return nil
+			return p.rival, nil
 		case receipt.Held != "":
 			reason = "held; see 'murmur pending'"
 		case receipt.State == api.Saved:
 			im.update(func(s *importState) { s.saved, s.followed = s.saved+1, s.followed+followsIn(post) })
-			return nil
+			return receipt.ID, nil
 		case receipt.State == api.Deleted && found.restores && len(p.older) == 0:
-			post = im.redate(found, post, receipt.ID)
+			post = im.redate(found, post, receipt.ID, p.copies)
 			p.draft.Time, planned = post.Time, post.Native == nil // no other format tells microseconds apart
 			continue
 		case receipt.State == api.Deleted:
@@ -190,7 +216,7 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 					im.heldBack[post.Fingerprint()] = heldRow{post.Time.Unix(), post.Place()}
 				}
 			})
-			return nil
+			return receipt.ID, nil
 		}
 		again := time.Now().Add(pause)
 		if !errors.Is(err, httpapi.ErrUnreachable) {
@@ -198,7 +224,7 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 		}
 		im.update(func(s *importState) { s.waiting, s.waitingUntil = reason, again })
 		if !async.Sleep(ctx, pause) {
-			return ctx.Err()
+			return "", ctx.Err()
 		}
 	}
 }

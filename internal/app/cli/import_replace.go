@@ -40,7 +40,7 @@ func (im *importer) planFor(ctx context.Context, found *survey, post archive.Rec
 			there = append(there, im.editing[minute.Unix()]...)
 		}
 	}
-	p := found.plan(post, there)
+	p := found.plan(post, im.withoutRedated(there))
 	if p.draft.As = im.key; p.draft.Again == "" {
 		p.draft.Import = im.name
 	}

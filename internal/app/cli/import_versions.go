@@ -32,6 +32,8 @@ type plan struct {
 	replaces bool
 	// edited is when the file's version was made, or zero if that is the first or unknown.
 	edited time.Time
+	// copies are the posts that equal an exported row but for their microseconds, and stand for other rows.
+	copies []api.Post
 }
 
 func (p plan) offers() bool { return !p.draft.Time.IsZero() || p.draft.Again+p.draft.RequestID != "" }
