@@ -209,7 +209,7 @@ func (p *Publisher) post(ctx context.Context, post *posting.Record, origin Origi
 	}
 	guessed := origin.New && post.IsOriginal() && !post.IsSetRecord() && !p.Clock.Confirmed()
 	t := task{Record: post.Raw, Guessed: guessed, Taken: p.thisMoment()}
-	t.Adopted, t.Exported = origin.Adopted, origin.Exported
+	t.Adopted, t.Exported, t.Stamped = origin.Adopted, origin.Exported, origin.New
 	j, err := p.submit(t, post, origin, note)
 	if err != nil {
 		return api.Receipt{}, err

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
-	"strings"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -63,7 +61,7 @@ func (j *job) needsRepost() bool {
 
 // repost ends the job in favour of one for a post with the same content that can go out. It needs the lock of fate.
 func (j *job) repost() error {
-	post, date, labels := j.record, j.record.ID.Time(), j.record.Labels
+	post, date, labels := j.record, j.record.ID.Time(), j.withCurrentIDs(j.record.Labels)
 	signer, signs := j.secretOf(post.Author)
 	if post.IsEdit() {
 		return errEditAhead
@@ -75,7 +73,7 @@ func (j *job) repost() error {
 	} else if j.caution.Load().Early && !j.Clock.Confirmed() { // its date would be another guess
 		return api.Errorf(api.ErrUnavailable, "the network's time is not known yet; confirm once this peer is online")
 	} else if j.isAhead(post) || j.caution.Load().Early {
-		date, labels = j.dateOrNow(j.first.Taken), j.withCurrentIDs(labels)
+		date = j.dateOrNow(j.first.Taken)
 	}
 	anew, err := signer.Like(post).WithLabels(labels).InEpoch(j.EpochAt(post.Author, date)).Post(date, post.Text)
 	if err == nil {
@@ -87,10 +85,16 @@ func (j *job) repost() error {
 	if err != nil {
 		return err
 	}
-	next := task{Record: anew.Raw, Accepted: j.Verifier.Now().UnixMicro()}
+	next := task{Record: anew.Raw, Accepted: j.Verifier.Now().UnixMicro(), Stamped: j.first.Stamped}
 	next.Guessed, next.Taken = !j.Clock.Confirmed() && !date.Equal(post.ID.Time()), j.thisMoment()
 	next.Caution = j.caution.Load().confirmed(j.heard(post.Author), false)
-	err = j.Store.Update(func(w store.Writer) (err error) {
+	return j.giveWayTo(anew, next)
+}
+
+// giveWayTo ends the job in favour of the task of another post. It needs the lock of fate.
+func (j *job) giveWayTo(anew *posting.Record, next task) error {
+	post := j.record
+	err := j.Store.Update(func(w store.Writer) (err error) {
 		if j.alongside != nil {
 			err = j.alongside(w)
 		}
@@ -105,18 +109,6 @@ func (j *job) repost() error {
 		j.drop(errReposted)
 	}
 	return err
-}
-
-// withCurrentIDs keeps a thread together whose posts are all made anew.
-func (p *Publisher) withCurrentIDs(labels []string) []string {
-	labels = slices.Clone(labels)
-	for i, label := range labels {
-		name, value, _ := strings.Cut(label, ":")
-		if id, err := posting.ParseID(value); err == nil && p.Current(id) != id {
-			labels[i] = name + ":" + p.Current(id).String()
-		}
-	}
-	return labels
 }
 
 // awaitCurrent is await, and goes on with the post that takes the place of the job's.

@@ -45,6 +45,8 @@ type task struct {
 	Adopted bool `cbor:"52,keyasint,omitzero"`
 	// Exported says that a post has the ID that it has in an export.
 	Exported bool `cbor:"70,keyasint,omitzero"`
+	// Stamped says that this peer has dated a post, so that no other makes the same one.
+	Stamped bool `cbor:"87,keyasint,omitzero"`
 	// Taken is Accepted by clocks that cannot be wrong, but last only until a restart.
 	Taken moment `cbor:"53,keyasint,omitzero"`
 	// Replaced are the tasks whose place a tombstone has taken, for when it is cancelled.
