@@ -188,14 +188,9 @@ func (im *importer) save(
 		if id, isCorrected := errors.AsType[correctedError](err); isCorrected {
 			p, receipt, err = plan{leftOut: otherVersion, rival: string(id)}, api.Receipt{}, nil
 		}
-		pause, reason := importRetry, "waiting for replicas"
-		switch limited, _ := errors.AsType[*api.RateLimitError](err); {
-		case limited != nil:
-			pause, reason = pause+limited.RetryAfter, "waiting out the rate" // writes that are pending go first
-		case errors.Is(err, httpapi.ErrUnreachable) && time.Since(answered) < importPatience:
-			reason = "waiting for the peer"
-		case errors.Is(err, api.ErrUnavailable) && !errors.Is(err, httpapi.ErrUnreachable):
-			reason = "waiting for the network; see 'murmur status'"
+		pause, reason := pauseAfter(err, answered)
+		switch {
+		case reason != "":
 		case err != nil:
 			return "", fmt.Errorf("%s: %w", post.Place(), err)
 		case p.leftOut != "" && receipt.State != api.Pending:
@@ -222,9 +217,22 @@ func (im *importer) save(
 		if !errors.Is(err, httpapi.ErrUnreachable) {
 			answered = again
 		}
-		im.update(func(s *importState) { s.waiting, s.waitingUntil = reason, again })
+		im.update(func(s *importState) { s.waiting, s.waitingUntil = cmp.Or(reason, "waiting for replicas"), again })
 		if !async.Sleep(ctx, pause) {
 			return "", ctx.Err()
 		}
 	}
+}
+
+// pauseAfter gives a reason only for an error that can be waited out. The peer last answered at some time.
+func pauseAfter(err error, answered time.Time) (pause time.Duration, reason string) {
+	switch limited, _ := errors.AsType[*api.RateLimitError](err); {
+	case limited != nil:
+		return importRetry + limited.RetryAfter, "waiting out the rate" // writes that are pending go first
+	case errors.Is(err, httpapi.ErrUnreachable) && time.Since(answered) < importPatience:
+		return importRetry, "waiting for the peer"
+	case errors.Is(err, api.ErrUnavailable) && !errors.Is(err, httpapi.ErrUnreachable):
+		return importRetry, "waiting for the network; see 'murmur status'"
+	}
+	return importRetry, ""
 }
