@@ -13,19 +13,25 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
-var repairShares = [...]upload.Share{wire.Spare: upload.Spare, wire.Needed: upload.Needed}
-
 // repairWork believes a claim of urgency only from a neighbour.
-//
-// At a swamped peer Vital's own share is a trickle, and a lease waits for it. So Copying pays too.
 func (r *Replica) repairWork(from peerid.Peer, urgency wire.Urgency) upload.Work {
 	if urgency != wire.Spare && !r.nearby(from) {
 		urgency = wire.Spare
 	}
-	if urgency >= wire.Vital {
-		return upload.Work{Share: r.Endpoint.ShareOr(upload.Vital, upload.Copying)}
+	switch {
+	case urgency == wire.Spare:
+		return upload.Work{Share: upload.Spare}
+	case r.canWait(urgency):
+		return upload.Work{Share: upload.Needed}
 	}
-	return upload.Work{Share: repairShares[urgency]}
+	// At a swamped peer Vital's own share is a trickle, and a lease waits for it. So Copying pays too.
+	return upload.Work{Share: r.Endpoint.ShareOr(upload.Vital, upload.Copying)}
+}
+
+// canWait reports whether repair is to have only the upload that is left. A backlog takes all that it is given, so
+// in any other share it marks every answer, and writers then go at their least pace until it has drained.
+func (r *Replica) canWait(urgency wire.Urgency) bool {
+	return urgency < wire.Returning || urgency == wire.Returning && !r.Endpoint.PressedByReaders()
 }
 
 // serveRepair handles the requests for copies.

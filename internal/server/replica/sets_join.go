@@ -66,13 +66,13 @@ func (l *leasing) isMissed(t *table, now time.Duration) bool {
 }
 
 // goesOnWithoutUs reports whether the peer is not in a stretch's set, and has no sign that its replicas lack a quorum
-// of leases. Being too busy to answer is no sign, and a report is one only once its backlog is here.
-// It needs Replica.mu.
+// of leases. Being too busy to answer is no sign, and a report is one only once all that its sender then held is
+// here. Until then the peer could get no lease either. It needs Replica.mu.
 func (l *leasing) goesOnWithoutUs(s *stretch, now time.Duration) bool {
 	return !s.Named.Has(l.self) && quorum.Count(s.Named.Replicas(), func(replica peerid.Peer) bool {
 		p := l.partners[replica.ID]
 		return p == nil || (p.silent == 0 || now-p.replied < ageing) &&
-			(!l.fetchedAnswer(p, s.span).isFresh(now) || p.leasedOn(s.span))
+			(!p.before(l.repair.progressIn(p.source, s.span).uncopied).isFresh(now) || p.leasedOn(s.span))
 	}) >= ring.Quorum
 }
 

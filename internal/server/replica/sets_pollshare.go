@@ -37,7 +37,8 @@ func (r *Replica) checkPoller(ctx context.Context, from peerid.Peer, poll wire.P
 // A share that is short refuses large answers first, and a poller that is refused has a longer list of changes coming. So what upkeep
 // has no room for is paid for like the copies that the list leads to.
 func (r *Replica) sortPoll(from peerid.Peer, poll *wire.Poll) upload.Work {
-	if poll.Unneeded && !poll.Knock { // one that is ready to join is about to take some of the load
+	// One that is ready to join is about to take some of the load.
+	if poll.Unneeded && !poll.Knock || poll.Returning && r.canWait(wire.Returning) {
 		return upload.Work{Share: upload.Needed}
 	}
 	return upload.Work{Share: r.Endpoint.ShareOr(upload.Upkeep, upload.Copying), ForLease: r.table.Load().lists(from.ID)}
