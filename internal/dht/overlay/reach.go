@@ -107,11 +107,13 @@ func (o *Overlay) keepReachable() {
 	for pause := time.Duration(0); o.wakeReach.Wait(o.ctx, pause); {
 		o.mu.Lock()
 		joined, waiting := o.joined, !o.followVerdict()
+		// A former member's port is often closed only while its router restarts, and its ranges may be waiting for it.
+		wasMember := o.shelf != nil
 		pause = o.reach.Due() - o.clock.Elapsed()
 		o.mu.Unlock()
 		if !joined {
 			pause = time.Hour // joining wakes us
-		} else if pause <= 0 && o.rests() {
+		} else if pause <= 0 && !wasMember && o.rests() {
 			pause = upkeepTime
 		} else if pause <= 0 {
 			o.testReach(o.ctx)

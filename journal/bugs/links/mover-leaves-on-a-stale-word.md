@@ -14,4 +14,4 @@ Two seats of five were now empty, and the death came before both were dropped. O
 
 **Cost.** Such a mover waits until the empty seat is dropped. We have not measured that.
 
-**What is left.** An eviction can still come just after a mover has left. And `TestANetworkComesBackAfterRoutersRestartWithNewAddresses` fails on one seed of 60, the fifth, with or without this fix: among nine members, not all four movers come to be reachable. That is not traced.
+**What is left.** An eviction can still come just after a mover has left. And `TestANetworkComesBackAfterRoutersRestartWithNewAddresses` fails on one seed of 60, the fifth, with or without this fix: among nine members, not all four movers come to be reachable. That was [a rest](former-member-rests-behind-an-open-port.md).

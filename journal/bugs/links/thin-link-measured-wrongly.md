@@ -12,3 +12,5 @@ The pause between pairs is now random, with the same mean.
 
 **Left.** The test, unchanged, fails on 1 seed of 120, the 26th. Five rounds in a row got no answer through the full link, which looks like a cut, and so the budget stayed.
 Lost replies could tell the two apart. That was rejected on paper: a cut in one direction would then take a sound peer's budget to its floor.
+
+**Since.** After [a later fix](../hostile-peers/thin-member-floods-and-keeps-its-posts.md) of the gauge, the unchanged test passes seeds 1 to 900. So we have taken it off the known issues. We did not trace which change ended that failure.
