@@ -113,5 +113,5 @@ So the target needs quicker evictions, quicker news of them, or a rule other tha
   - The sleepers take that for a halted range and join, far behind. In the one total stop that we traced, all three had joined, and at most one holder had a lease for the next 20 s. In eight runs in which none joined, the range went on.
   - With leases, marks bring the writers' pace down to about five rounds a second. So about 800 posts are pending at the end however many were before, and a run that was less behind saves fewer.
 
-  The next thing to try is that a sleeper stays out while three replicas answer it and have no set open, since its return gives them nothing then. That changes a rule of replica sets, and was not built.
+  The next thing to try is that a sleeper stays out while three replicas answer it and have no set open, since its return gives them nothing then. That was not built. [Two other fixes](../bugs/load/sleepers-stop-a-busy-range.md) have cured it since.
 - [A flood under a real name](../bugs/load/stray-profiles-stop-a-range.md#what-is-left) still stops its range. Nothing was tried.
