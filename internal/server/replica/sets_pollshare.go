@@ -32,6 +32,13 @@ func (r *Replica) checkPoller(ctx context.Context, from peerid.Peer, poll wire.P
 	return r.servePoll(ctx, from, poll)
 }
 
+// markUrgency tells sortPoll whether a lease of some replica waits for the answer.
+func (r *Replica) markUrgency(poll *wire.Poll) {
+	t := r.table.Load()
+	poll.Unneeded = r.unneeded() || !r.Overlay.IsMember() && t.givesWayOn(poll.Arc)
+	poll.Returning = r.veteran.Load() && t.returnsOn(poll.Arc, r.self)
+}
+
 // sortPoll says what pays for an answer. A crowd of newcomers stays out of the shares on which leases depend.
 //
 // A share that is short refuses large answers first, and a poller that is refused has a longer list of changes coming. So what upkeep
