@@ -60,6 +60,27 @@ func TestFourHoldersAndARelayShowNoDeletedPostOnAHotPage(t *testing.T) {
 	})
 }
 
+// The other holders' own pages say nothing of what the home has handed over.
+func TestFourHoldersAndARelayMisleadNoCrowdAboutAChild(t *testing.T) {
+	for name, isDeleted := range map[string]bool{"a saved post": false, "a deleted post": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, relayNetwork, func(w *world) {
+				members, crowd := w.from(wordShard().Position()), w.addCrowd(crowdSize)
+				liars := members[overlay.RoutePeers-4:][:vote.Most]
+				post := must(w.writersKey().Post(time.Now().Add(-time.Hour), word))
+				stored, voted, want := post, []*posting.Record(nil), []string{post.ID.String()}
+				if isDeleted {
+					stored, voted, want = must(w.writersKey().Tombstone(post.ID)), []*posting.Record{post}, nil
+				}
+				w.plantIn(w.plantHandover(wordShard(), post.ID, 40), stored)
+				w.corrupt(liars, voteAsOne(liars, voted, new(atomic.Int64)))
+				w.start()
+				w.check(w.misleadsCrowd(crowd, want))
+			})
+		})
+	}
+}
+
 // Four votes are all that there can be, and their readers trouble no holder that is awake.
 func TestAHotPageIsWholeWhileThreeHoldersAreSilent(t *testing.T) {
 	simulate(t, relayNetwork, func(w *world) {
