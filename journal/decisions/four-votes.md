@@ -59,4 +59,4 @@ And it would not lower a hot page's odds much. Five hostile holders are 7e-6 of 
 - Five hostile holders and a relay win at any time (`…FiveHoldersAndARelay…`). The share of hot queries that can be fooled falls from 2e-4 to 7e-6 at 5% hostile peers, and from 3e-2 to 5e-3 at 20% (computed).
 - Under an attack by four, the whole crowd turns to three honest holders. If it is large they are busy, and the answers flagged. If it is so large that they fall silent, the liars win. That was reasoned, not run.
 - A reader of a relay's page does not wait for further contacts, since a hot term's shed lookups. Four quick ones with five accomplices near the term can name false voters.
-- The other holders are asked for the home's own page, so they cannot contradict votes about posts in its children.
+- The other holders were asked only for the home's own page, so they could not contradict votes about posts in its children. [That is fixed](../bugs/hostile-peers/four-votes-hide-a-child.md).

@@ -27,4 +27,16 @@ The rule before that waited for a fifth page, and then followed what two pages s
 
 **Left.** Five liars, which are among the holders of six shards in a million if 5% of the members are hostile. To look behind what five deny would cost a round in every shard that has one inventor.
 
+**Tried for five, and not kept.** A hand-over that five pages lack and two show was tried in its first child, and believed if four holders of that child listed a post. Two inventors can make no such post.
+
+| Case, on twelve members in virtual time | Without it | With it |
+|---|---|---|
+| Five deny a child, or narrow four lanes to one, and two honest holders answer | wrong | right |
+| The same child, and one answers | wrong | wrong |
+| Two invent a child | 21 to 28 requests | 28 to 35 |
+| Two widen a word's two true lanes to 64, and invent 40 more epochs | whole, with 21 requests | **flagged in 3 searches of 3**, with 570 to 2,030 |
+
+Lane 1 lies at the same place whatever the width, so its true posts bear out any wider claim. To believe only what was looked into would leave five liars all the other hand-overs.
+So it gave two liars a way to flag any word with lanes, and took from five only one of their ways.
+
 **Tests.** `TestFourLiarsHideNoHandover`, `TestFourReplicasHideNoLanes`, `TestFourReplicasFeignNoOutline` and `TestAnInventorBesideTwoSleepersFlagsNoSearch`. `TestKnownBugFiveLiarsHideAHandover` shows the rest.

@@ -50,3 +50,5 @@ So a turn often ran out of time, and the next was a whole line away. The feed th
 **Fix.** A turn also gets the time that its requests take to leave. Turns of over 40 reads that were not sure fell from 18% on two seeds to 8% on twelve, counting those that the test's end cut short. No feed was late on those twelve.
 
 **Cost.** A feed of 50 authors waits 0.75 s longer for a silent shard at the default upload, and asks other holders half of that later. One of 12 or fewer is unchanged there.
+
+`TestQuietFeedsDoNotStarveEachOther` was once reported to fail on seed 6. That did not repeat on 90233631 or db95373f, and it passed on seeds 1 to 100 after [the change to lanes' logs](many-lanes-deafen-streams.md). No cause was found.
