@@ -29,7 +29,7 @@ A stream that took an outline in place of a swamped home gave up its logs too. B
 **Wrong at first.** The new tests passed without the fix, because a test's first epoch ends after 80 s, and the posts that mattered went to the home again.
 
 **Cost.** By arithmetic, a stream sends about 25 bytes a second for each lane, and a root up to 2.2 kB a second for each query. Each follower gets all of its term's tombstones about four times: 4 kB a second if 7 posts a second are deleted, and at most 11 kB in a crowd.
-No large run was made.
+By reading, a stream whose map still gives a cooled word over four lanes reads its first page once a second, for up to 20 minutes. No large run was made.
 
 ## What is left
 
