@@ -1,12 +1,10 @@
 package searches_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -18,29 +16,16 @@ func TestAKoreanNameIsFoundWhileASyllableIsHalfTyped(t *testing.T) {
 		name(w, w.Peers[3], "c", "fruit", "박과일가게")
 		time.Sleep(Due)
 		expectPeople(w, "박과", "fruit", "park") // whole syllables come first
-		for _, query := range strings.Fields("이 잊 이지 이징 이지으 이지은") {
+		expectPeople(w, "이", "lee", "fruit") // on the way to 일
+		for _, query := range strings.Fields("ㅈ 잊 이지 이징 이지으 이지은") {
 			expectPeople(w, query, "lee")
 		}
 		for _, query := range strings.Fields("박관 박관ㅇ 박관우") {
 			expectPeople(w, query, "park")
 		}
-		for _, query := range strings.Fields("박 박ㄱ 박고") {
+		for _, query := range strings.Fields("ㅂ 바 박 박ㄱ 박고") {
 			expectPeople(w, query, "park", "fruit")
 		}
 		expectPeople(w, "박ㄴ")
-	})
-}
-
-// No shard holds the names that begin with a part of a syllable.
-func TestKnownBugAKoreanNameIsMissedUntilItsFirstSyllableIsTyped(t *testing.T) {
-	InWorld(t, 5, 1000, func(t *testing.T, w *World) {
-		name(w, w.Peers[1], "a", "park", "박관우")
-		time.Sleep(Due)
-		knownbug.Always(t, func() error {
-			if found, _ := people(w, w.Peers[0], "바", 1); found == nil {
-				return errors.New("바 does not find 박관우")
-			}
-			return nil
-		})
 	})
 }
