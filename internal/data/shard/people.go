@@ -18,7 +18,7 @@ const MaxPrefixChars = 8
 func Username(name string) Term { return Term{"name:" + name, home(People, "name", []byte(name))} }
 
 // Prefix returns the home of the profiles whose folded usernames start with prefix and go on, and
-// of those with a name that has it, in its plain form, from the start of a word on.
+// of those with a name that has it, in its plain form, from the start of a word on. It may be an unfinished syllable.
 func Prefix(prefix string) Term {
 	prefix = firstChars(prefix, MaxPrefixChars)
 	return Term{"prefix:" + prefix, home(People, "prefix", []byte(prefix))}
@@ -39,10 +39,18 @@ func profileTerms(r *posting.Record) []Term {
 	if !r.UsernameOnly {
 		tails = slices.Concat(tails, text.ReadName(r.Name).Tails, text.ReadName(r.DisplayName).Tails)
 	}
-	for _, tail := range tails {
+	add := func(prefix string) {
+		if prefix != "" && !listed[prefix] {
+			listed[prefix], terms = true, append(terms, Prefix(prefix))
+		}
+	}
+	for i, tail := range tails {
 		for n := 1; n <= MaxPrefixChars; n++ {
-			if prefix := firstChars(tail, n); prefix != "" && !listed[prefix] {
-				listed[prefix], terms = true, append(terms, Prefix(prefix))
+			add(firstChars(tail, n))
+		}
+		if isPlain := i > 0; isPlain {
+			for _, shown := range text.Unfinished(tail) {
+				add(shown)
 			}
 		}
 	}
@@ -120,6 +128,8 @@ func settledOf(q text.NameQuery) string {
 	}
 	if last > 0 && !strings.HasPrefix(q.Words[last], start) { // a guess at a lone syllable, where other words are sure
 		start = ""
+	} else if last == 0 && start == "" {
+		return q.Words[last]
 	}
 	return rarest(append(q.Words[:last:last], start))
 }
@@ -211,7 +221,8 @@ func place(mode Mode, q text.NameQuery, r *posting.Record, names []text.Name) (d
 		return nearest(q, names, func(name text.Name) bool { return slices.ContainsFunc(q.Words, name.Has) })
 	case mode == Composing:
 		last := len(q.Words) - 1
-		if settled := settledOf(q); settled != "" && !lacks(settled) && !slices.ContainsFunc(q.Words[:last], lacks) {
+		settled := settledOf(q)
+		if settled != "" && (last == 0 || !lacks(settled)) && !slices.ContainsFunc(q.Words[:last], lacks) {
 			return nearest(q, names, func(name text.Name) bool { return name.Composes(q.Words[last]) })
 		}
 	}

@@ -57,11 +57,11 @@ func TestHowPeopleAreFound(t *testing.T) {
 		}},
 		{"taro", "山田太郎", map[Mode][]string{Resembling: {"山田 太郎", "太郎"}, Scattered: {"太郎　山田"}, Everything: {"山太"}}},
 		{"x2", "박관우", map[Mode][]string{
-			Resembling: {"박", "박관"}, Scattered: {"관우 박"}, Everything: {"박ㄴ", "박구", "박광", "바ㄱ", "박고우", "박고 우"},
-			Composing: {"박ㄱ", "박고", "박과", "박관ㅇ", "박 ㄱ", "관ㅇ", "관우 ㅂ", "관우 바", "x2 박고"},
+			Resembling: {"박", "박관"}, Scattered: {"관우 박"}, Everything: {"박ㄴ", "박구", "박광", "ㄴ", "보", "반", "바ㄱ", "박고우", "박고 우"},
+			Composing: {"박ㄱ", "박고", "박과", "박관ㅇ", "박 ㄱ", "관ㅇ", "관우 ㅂ", "관우 바", "x2 박고", "ㅂ", "바", "고", "과"},
 		}},
 		{"이지은", "삶은 달걀", map[Mode][]string{
-			Composing: {"잊", "이징", "이지으", "삶ㅇ", "삶은ㄷ", "삶은 닭", "닭", "삶은 달갸"}, Everything: {"익", "이짘"},
+			Composing: {"잊", "이징", "이지으", "삶ㅇ", "삶은ㄷ", "삶은 닭", "닭", "삶은 달갸", "사", "살"}, Everything: {"익", "이짘"},
 		}},
 		{"x3", "내 삶", map[Mode][]string{Composing: {"내 사", "내 살"}, Everything: {"내 산"}}},
 		{"x4", "값 없다", map[Mode][]string{Composing: {"값 업"}}},
@@ -82,6 +82,7 @@ func TestHowPeopleAreFound(t *testing.T) {
 func FuzzAProfileMatchesOnlyInItsOwnShards(f *testing.F) {
 	f.Add("night_owl", "Night Owl 山田", "owl 山")
 	f.Add("이지은", "삶은 달걀", "살")
+	f.Add("이지은", "삶", "삶")
 	f.Fuzz(func(t *testing.T, username, display, query string) {
 		for _, signer := range []posting.Signer{alice, alice.UsernameOnly()} {
 			if profile, err := signer.Profile(1, username, display, ""); err == nil {

@@ -51,6 +51,26 @@ func Settled(word string) (start string, composing bool) {
 	return start, true
 }
 
+// Unfinished returns what a keyboard shows of a text's first syllable before its last consonant, as ㄱ, 고 and 과 of 관.
+func Unfinished(s string) (shown []string) {
+	first, _ := utf8.DecodeRuneInString(s)
+	if !isSyllable(first) {
+		return nil
+	}
+	open := int(first-firstSyllable) / len(finals)
+	initial, typed := open/len(vowels), vowels[open%len(vowels)]
+	shown = []string{initials[initial]}
+	for i, vowel := range vowels {
+		if strings.HasPrefix(typed, vowel) {
+			shown = append(shown, string(firstSyllable+rune((initial*len(vowels)+i)*len(finals))))
+		}
+	}
+	if start, _ := Settled(string(first)); start != "" && !slices.Contains(shown, start) {
+		shown = append(shown, start) // as 살 of 삶
+	}
+	return shown
+}
+
 // Composes reports whether a keyboard shows a plain word on its way to a part of the name that starts a word.
 func (n Name) Composes(word string) bool {
 	last, size := utf8.DecodeLastRuneInString(word)
