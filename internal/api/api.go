@@ -152,7 +152,8 @@ type OtherPost struct {
 // MaxOtherPosts bounds Draft.DespiteDeletesOf.
 const MaxOtherPosts = 128
 
-// SameMoment reports whether two times of posts are equal, or one is the other cut to a unit up to coarsest.
+// SameMoment reports whether two times of posts are within a millisecond, as a restore leaves them, or one is the other
+// cut to a unit up to coarsest.
 func SameMoment(a, b time.Time, coarsest time.Duration) bool {
 	a, b = a.Truncate(time.Microsecond), b.Truncate(time.Microsecond)
 	for _, unit := range []time.Duration{time.Millisecond, time.Second, coarsest} {
@@ -160,7 +161,7 @@ func SameMoment(a, b time.Time, coarsest time.Duration) bool {
 			return true
 		}
 	}
-	return a.Equal(b)
+	return a.Sub(b).Abs() < time.Millisecond
 }
 
 // ProfileDraft replaces an identity's profile.

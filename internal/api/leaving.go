@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/murmur-search/murmur/internal/data/posting"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
 // MaxImportName bounds the bytes of Draft.Import.
