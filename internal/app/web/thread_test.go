@@ -142,3 +142,16 @@ func TestAThreadSaysThatItIsPartialAndMends(t *testing.T) {
 	page.showsTree("0 first", "1 a")
 	page.sees("#summary", "2 posts ·")
 }
+
+func TestAThreadFollowsRepliesThatNameOnlyTheirParents(t *testing.T) {
+	bare := func(name, parent string) api.Answer[api.Post] {
+		reply := replyOf(name, parent)
+		reply.Labels = reply.Labels[:1]
+		return api.Answer[api.Post]{Results: []api.Post{reply}}
+	}
+	peer := scriptThread(bare("a", "first"))
+	peer.setAnswer("reply:"+threadID("a"), bare("b", "a"))
+	peer.setAnswer("reply:"+threadID("b"), bare("c", "b"))
+	peer.setAnswer("reply:"+threadID("c"), api.Answer[api.Post]{})
+	openThread(t, peer).showsTree("0 first", "1 a", "2 b", "3 c")
+}

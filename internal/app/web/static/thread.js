@@ -15,6 +15,7 @@ const pageSize = 100;
 const pagesAtOnce = 3;
 // Anyone can reply to made-up ids, and each lookup is a read of the network.
 const maxLookups = 8;
+const parentsAtOnce = 10; // a query holds 512 bytes
 const maxIndent = 4;
 
 const list = byId("results");
@@ -72,7 +73,7 @@ export class Thread {
   }
 
   more() {
-    if (this.#answer?.next && !this.#failure) this.#pages += pagesAtOnce;
+    if ((this.#answer?.next || this.#gaps) && !this.#failure) this.#pages += pagesAtOnce;
     this.refresh();
   }
 
@@ -114,6 +115,7 @@ export class Thread {
     };
     const [hasFirst] = await Promise.all([lookUp(this.#first, () => true), this.#readReplies(read, signal)]);
     read.gaps ||= !hasFirst;
+    await this.#readBelowBareReplies(read, signal);
     // A reply must not be able to draw a stranger's post into the thread by naming it as its parent.
     const belongs = (post) => [labelValue(post, "root"), labelValue(post, "reply")].includes(this.#first);
     const lacks = (id) => id && id !== this.#first && !read.posts.has(id);
@@ -135,6 +137,22 @@ export class Thread {
       for (const post of answer.results) read.posts.set(post.id, post);
       cursor = answer.next;
       read.gaps = lacksShard(answer) || (isUnsettled(answer) && !cursor);
+    }
+  }
+
+  /** An app that names no thread in a reply is likely to name none in the replies to that. */
+  async #readBelowBareReplies(read, signal) {
+    const asked = new Set([this.#first, this.#opened]);
+    for (let reads = 0; ; reads++) {
+      const bare = [...read.posts.values()].filter((post) => !asked.has(post.id) && !labelValue(post, "root"));
+      const ids = bare.slice(0, parentsAtOnce).map(({ id }) => id);
+      if (ids.length === 0) return;
+      if (reads === maxLookups * (this.#pages / pagesAtOnce)) return void (read.gaps = true);
+      for (const id of ids) asked.add(id);
+      const query = { q: ids.map((id) => `reply:${id}`).join(" OR "), as: chosenName(), limit: pageSize };
+      const answer = await call("GET", "/v1/search", { query, signal });
+      for (const post of answer.results) read.posts.set(post.id, post);
+      read.gaps ||= isUnsettled(answer) || Boolean(answer.next);
     }
   }
 
