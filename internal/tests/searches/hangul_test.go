@@ -16,7 +16,7 @@ func TestAKoreanNameIsFoundWhileASyllableIsHalfTyped(t *testing.T) {
 		name(w, w.Peers[3], "c", "fruit", "박과일가게")
 		time.Sleep(Due)
 		expectPeople(w, "박과", "fruit", "park") // whole syllables come first
-		expectPeople(w, "이", "lee", "fruit") // on the way to 일
+		expectPeople(w, "이", "lee", "fruit")   // on the way to 일
 		for _, query := range strings.Fields("ㅈ 잊 이지 이징 이지으 이지은") {
 			expectPeople(w, query, "lee")
 		}
