@@ -16,7 +16,7 @@ import (
 const ExportFormat = "murmur"
 
 // exportPatience is how long an export asks again while it gets no further, a second apart.
-const exportPatience = 30
+const exportPatience = 30 * time.Second
 
 // Exported is one line of an export.
 type Exported struct {

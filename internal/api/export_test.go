@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"io"
 	"strconv"
 	"strings"
 	"testing"
@@ -89,6 +90,17 @@ func TestAllMatchesAreListedOnALinkThatCarriesOnlyShortPages(t *testing.T) {
 		slow := shelf{posts: 250, flagged: func(_, limit int) bool { return limit > 1 }}
 		if posts, err := AllMatches(t.Context(), slow.Search, "storm", 1000, ErrUnavailable); len(posts) != slow.posts {
 			t.Errorf("%d posts: %v", len(posts), err)
+		}
+	})
+}
+
+func TestAnExportGivesUpAfterHalfAMinuteHoweverLongATryTakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const try = 6 * time.Second
+		began := time.Now()
+		_, err := Export(t.Context(), shelf{flagged: func(int, int) bool { time.Sleep(try); return true }}, "", io.Discard)
+		if took := time.Since(began); !errors.Is(err, ErrUnavailable) || took < 30*time.Second || took > 30*time.Second+try {
+			t.Errorf("it ended after %v with %v", took, err)
 		}
 	})
 }

@@ -86,7 +86,7 @@ func (s *signing) DeletePosts(ctx context.Context, purge Purge) (PurgeReceipt, e
 	// What is there at the start is older than the purge, even if its date is a little ahead. Once the purge is saved
 	// the holders hide the rest, and only a delete of each post tells when it has left its terms.
 	states := map[string]State{}
-	first, err := s.postsUntil(ctx, purge.Until, states)
+	first, err := s.postsUntil(ctx, purge.Until)
 	if err != nil {
 		return PurgeReceipt{}, err
 	}
@@ -102,7 +102,7 @@ func (s *signing) DeletePosts(ctx context.Context, purge Purge) (PurgeReceipt, e
 	if err = s.deleteEach(ctx, first, states); err == nil {
 		select {
 		case <-settled:
-			err = s.deleteListed(ctx, begun.Until, states)
+			err = s.awaitPending(ctx, states)
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
@@ -122,14 +122,16 @@ func (s *signing) DeletePosts(ctx context.Context, purge Purge) (PurgeReceipt, e
 	return receipt, err
 }
 
-// deleteListed deletes the key's posts, and notes the state of each delete.
-func (s *signing) deleteListed(ctx context.Context, until time.Time, states map[string]State) error {
-	ids, err := s.postsUntil(ctx, until, states)
+// awaitPending asks again for the deletes that were pending. It begins no other, since a date cannot tell a post that
+// has been backdated after the purge. The peer and the holders take the rest.
+func (s *signing) awaitPending(ctx context.Context, states map[string]State) error {
+	pending, err := s.Pending(ctx)
 	if err != nil {
 		return err
 	}
-	for id, state := range states {
-		if state == Pending && !slices.Contains(ids, id) {
+	ids := slices.DeleteFunc(s.unsaved(pending, time.Time{}), func(id string) bool { return states[id] == "" })
+	for id := range states {
+		if !slices.Contains(ids, id) {
 			states[id] = Saved // it has left the outbox
 		}
 	}
@@ -151,9 +153,8 @@ func (s *signing) deleteEach(ctx context.Context, ids []string, states map[strin
 	return nil
 }
 
-// postsUntil lists the key's posts, and then those that are pending or whose deletes are.
-// A zero until spares none. A pending one that has been begun on is listed whatever its date.
-func (s *signing) postsUntil(ctx context.Context, until time.Time, begun map[string]State) (ids []string, err error) {
+// postsUntil lists the key's posts, and then those that are pending or whose deletes are. A zero until spares none.
+func (s *signing) postsUntil(ctx context.Context, until time.Time) (ids []string, err error) {
 	pending, err := s.Pending(ctx) // first, since a post leaves the outbox for the network
 	if err != nil {
 		return nil, err
@@ -171,7 +172,7 @@ func (s *signing) postsUntil(ctx context.Context, until time.Time, begun map[str
 		if err != nil {
 			// Its own deletes can fill a thin link. While they get on, that is no outage.
 			if left, failed := s.Pending(ctx); failed == nil && len(left) < len(pending) {
-				return s.postsUntil(ctx, until, begun)
+				return s.postsUntil(ctx, until)
 			}
 			return nil, err
 		}
@@ -179,14 +180,17 @@ func (s *signing) postsUntil(ctx context.Context, until time.Time, begun map[str
 			ids = append(ids, post.ID)
 		}
 	}
+	return append(ids, s.unsaved(pending, until)...), nil
+}
+
+// unsaved lists the key's posts that are pending, or whose deletes are.
+func (s *signing) unsaved(pending []PendingWrite, until time.Time) (ids []string) {
 	for _, write := range pending {
 		// A delete that has not met its post is not waited for: the cutoff stops that.
 		hasMet := write.Kind == DeleteWrite && (write.Text != "" || write.Labels != nil)
-		id := strings.TrimSuffix(write.ID, RestoredSuffix)
-		covered := until.IsZero() || write.Time.Before(until) || begun[id] != ""
-		if write.Key == s.key && covered && (write.Kind == PostWrite || hasMet) {
-			ids = append(ids, id)
+		if write.Key == s.key && (until.IsZero() || write.Time.Before(until)) && (write.Kind == PostWrite || hasMet) {
+			ids = append(ids, strings.TrimSuffix(write.ID, RestoredSuffix))
 		}
 	}
-	return ids, nil
+	return ids
 }

@@ -17,13 +17,13 @@ type Searcher func(context.Context, Request) (Answer[Post], error)
 const pageShrinks, triesDownToOne = 4, 4
 
 // wholePages gives the results of a request, page by page. It takes none from an unsettled page, which may show
-// a deleted post. Once so many tries in a row have got no further, a second apart, it ends with ifPartial.
+// a deleted post. Once even its shortest tries have got no further for some time, it ends with ifPartial.
 func wholePages(
-	ctx context.Context, search Searcher, request Request, tries int, ifPartial error,
+	ctx context.Context, search Searcher, request Request, patience time.Duration, ifPartial error,
 ) iter.Seq2[[]Post, error] {
 	return func(yield func([]Post, error) bool) {
 		request.Limit = MaxLimit
-		for failures := 0; ; {
+		for failures, since := 0, time.Now(); ; {
 			again := time.Now().Add(time.Second)
 			page, err := search(ctx, request)
 			movesOn := len(page.Results) == 0 && page.Next != nil && *page.Next != request.Cursor
@@ -32,12 +32,14 @@ func wholePages(
 					return
 				}
 				failures, request.Cursor, request.Limit = 0, *page.Next, min(request.Limit+1, MaxLimit)
+				since = time.Now()
 				continue
 			}
 			failures, request.Limit = failures+1, max(request.Limit/pageShrinks, 1)
 			request.Patient = request.Patient || request.Limit == 1
 			passing := err == nil || errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrStopped)
-			if !passing || failures == tries || !async.Sleep(ctx, time.Until(again)) {
+			isSpent := failures >= triesDownToOne && time.Since(since) >= patience
+			if !passing || isSpent || !async.Sleep(ctx, time.Until(again)) {
 				yield(nil, cmp.Or(ctx.Err(), err, ifPartial))
 				return
 			}
@@ -49,7 +51,7 @@ func wholePages(
 // It fails with ifPartial if not even the shortest page is whole.
 func AllMatches(ctx context.Context, search Searcher, query string, enough int, ifPartial error) ([]Post, error) {
 	var posts []Post
-	for page, err := range wholePages(ctx, search, Request{Query: query, Unmuted: true}, triesDownToOne, ifPartial) {
+	for page, err := range wholePages(ctx, search, Request{Query: query, Unmuted: true}, 0, ifPartial) {
 		if err != nil {
 			return nil, err
 		}

@@ -15,7 +15,7 @@ var ErrSetUnread = Errorf(ErrUnavailable, "too few replicas answer to read the l
 // one. Any labels after the set's narrow the read. It fails with ErrUnavailable if some records may be missing.
 func ReadSet(ctx context.Context, search Searcher, publisher, labels string, enough int) (set keyset.Set, err error) {
 	request := Request{Query: labels + " from:" + publisher, Unmuted: true}
-	for page, err := range wholePages(ctx, search, request, triesDownToOne, ErrSetUnread) {
+	for page, err := range wholePages(ctx, search, request, 0, ErrSetUnread) {
 		if err != nil {
 			return nil, err
 		}

@@ -23,7 +23,7 @@ type Write struct {
 	// Delete is a post's id.
 	Delete  string         `json:"delete,omitempty"`
 	Profile *ProfileChange `json:"profile,omitempty"`
-	// Purge only stops the posts that are pending, on any device. The app deletes those that show PurgeSettles later.
+	// Purge deletes the saved posts, and holds those that are pending on any device.
 	Purge *Purge `json:"purge,omitempty"`
 }
 

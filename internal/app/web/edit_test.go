@@ -23,6 +23,8 @@ func correctAPost(t *testing.T, author, reader *tab, peer api.Peer) {
 	author.onAPhone().fill("#query", "drawbridge")
 	author.click("#results .edit")
 	author.hasValue("#edit-text", "The drawbridge opens at nine")
+	author.fill("#edit-text", "The drawbridge opens at nine, @annie")
+	author.sees("#edit-mentions", "changes no mention")
 	author.fill("#edit-text", "The drawbridge opens at <b>ten</b>")
 	author.picture("edit-dialog")
 	author.do(chromedp.Reload())

@@ -216,6 +216,10 @@ func TestOnRealPeers(t *testing.T) {
 		liveAsAnAppsKey(t, page, network.Peers[0].Client(), network.Peers[3].Client(), publish(t, network.Peers[2], "who sings in the hedge?"))
 	})
 
+	step("a purge with a key file", func(t *testing.T, page *tab) {
+		purgeWithAKeyFile(t, page, network.Peers[3].Client())
+	})
+
 	step("faults and an event", func(t *testing.T, page *tab) {
 		page.fill("#query", "storm")
 		page.sees("#results .name", "Harbour Watch")

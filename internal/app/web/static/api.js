@@ -98,14 +98,6 @@ export async function follow(query, signal, onEvent) {
   }
 }
 
-/** Returns all of a key's saved posts, or throws. */
-export async function exported(key) {
-  const lines = linesOf("/v1/export", { as: key }, new AbortController().signal, timeoutMs.other);
-  const posts = [];
-  for await (const line of lines) posts.push(JSON.parse(line));
-  return posts;
-}
-
 /** An error's message as a sentence. */
 export const explain = ({ message }) => `${message.charAt(0).toUpperCase()}${message.slice(1)}.`;
 

@@ -23,6 +23,8 @@ let changes = 0; // counts those made here, which a list that was asked for earl
 /** @type {(key: string) => boolean} */
 export const isFollowed = (key) => Boolean(followed?.has(key));
 
+const isAmongFollowed = () => /from:following\b/i.test(byId("query").value);
+
 /** The query that the box stands for. Only posts can be kept to the circle. @param {string} typed @param {string} kind */
 export function queryIn(typed, kind) {
   const rest = typed.replace(circle, "");
@@ -47,6 +49,8 @@ export function startFollows() {
   byId("open-profile").addEventListener("click", load);
   byId("follows-section").addEventListener("toggle", drawList);
   repeat(reloadEveryMs, load);
+  // A timeline shows another device's follow at once, and its buttons must agree.
+  repeat(dueMs / 2, async () => void (isAmongFollowed() && (await load())));
 }
 
 /** @param {import("./identity.js").Identity} identity @returns {Promise<{keys: string[], gap?: string}>} */
@@ -70,7 +74,7 @@ function setAll(keys, note = "") {
   [followed, caveat] = [keys, note];
   drawList();
   if (isSame || !keys || wasUnknown) return void document.dispatchEvent(new Event("redraw"));
-  document.dispatchEvent(new Event(/from:following\b/i.test(byId("query").value) ? "searchagain" : "redraw"));
+  document.dispatchEvent(new Event(isAmongFollowed() ? "searchagain" : "redraw"));
 }
 
 function drawList() {
@@ -95,8 +99,9 @@ export function drawFollowButton(follow, key) {
 function toggle(key) {
   const [identity, wanted] = [chosenIdentity(), !isFollowed(key)];
   const act = () => setFollowed(identity, key, wanted);
+  const about = identity.key ? whoCanSee : `${whoCanSee} Following makes a new identity on this device, which later posts use too.`;
   if (followed.size > 0) act();
-  else confirmFirst({ question: `Follow ${fingerprint(key)}?`, about: whoCanSee, verb: "Follow", identity }, act);
+  else confirmFirst({ question: `Follow ${fingerprint(key)}?`, about, verb: "Follow", identity }, act);
 }
 
 /** @param {import("./identity.js").Identity} identity @param {string} key @param {boolean} wanted */

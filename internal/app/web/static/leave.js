@@ -5,9 +5,9 @@ import { confirmFirst } from "./confirm.js";
 import { noteDeleted } from "./deleted.js";
 import { button, byId, count, element, sleep } from "./dom.js";
 import { labelOf, listOwnKey, loadIdentities, unchoose } from "./identity.js";
-import { forgetKey, writeWithKey } from "./ownkey.js";
-import { loadPending, pendingWrites } from "./outbox.js";
-import { postsOfOwnKey, sendDelete } from "./writes.js";
+import { forgetKey, prepareWithKey } from "./ownkey.js";
+import { isOfList, loadPending, pendingWrites, postOf } from "./outbox.js";
+import { latestOfOwnKey, sendDelete, unsavedOf } from "./writes.js";
 
 export function clearLeaving({ key }) {
   byId("leaving").hidden = !key;
@@ -86,35 +86,44 @@ async function purge(line, body) {
   });
 }
 
-// How long the latest posts of other devices take to show, after the purge that stops their pending ones.
+// The least time that a purge takes, in which pending deletes can get on.
 const purgeSettles = 10_000;
 
 async function deleteEach(line, identity) {
-  const states = new Map();
-  const counted = (state) => [...states.values()].filter((one) => one === state).length;
+  const [states, posts] = [new Map(), new Set()]; // by id. The other records are those of lists.
+  const counted = (state) => [...posts].filter((id) => states.get(id) === state).length;
   const showProgress = () => line.show("pending", `${counted("saved")} deleted so far. Keep this tab open: only it can sign the deletes.`);
-  const begun = await writeWithKey(identity.key, { purge: { all: true } });
-  async function deleteListed(until) {
-    const ids = await postsOfOwnKey(identity.key, until, states);
-    for (const id of states.keys()) if (!ids.has(id)) states.set(id, "saved"); // it has left the outbox and the network
-    for (const id of ids) {
+  async function deleteAll(records) {
+    for (const [id, record] of records) {
       if (states.get(id) === "saved") continue;
+      if (!isOfList(record)) posts.add(id);
       showProgress();
       try {
         states.set(id, (await sendDelete(identity, id)).state);
         noteDeleted(id, states.get(id));
       } catch (error) {
-        if (error.code !== "not_found") throw error; // or the purge has stopped it meanwhile
+        if (error.code !== "not_found") throw error;
+        states.set(id, "saved"); // the purge has taken it meanwhile
       }
     }
     showProgress();
   }
-  // What is there at the start is older than the purge, even if its date is a little ahead.
-  await Promise.all([deleteListed(null), sleep(purgeSettles)]);
-  await deleteListed(begun.until);
-  const [deleted, pending] = [counted("saved"), counted("pending")];
-  if (pending > 0) line.show("ended", `${deleted} deleted, and ${pending} pending. ${pendingNote}`);
-  else line.show("deleted", goneNote(deleted));
+  showProgress();
+  // Only what is listed before the purge is surely older than it, even if its date is a little ahead. The network takes the rest.
+  const { records: first, areAll } = await latestOfOwnKey(identity.key);
+  const submit = await prepareWithKey(identity.key, { purge: { all: true } });
+  let begun = await submit();
+  await Promise.all([deleteAll(first), sleep(purgeSettles)]);
+  await loadPending();
+  const unsaved = unsavedOf(identity.key).map(postOf);
+  for (const id of states.keys()) if (!unsaved.includes(id)) states.set(id, "saved"); // it has left the outbox
+  await deleteAll(first);
+  if ([...states.values()].includes("pending")) return line.show("ended", `${counted("saved")} deleted, and some are pending. ${pendingNote}`);
+  await line.whilePending(async () => {
+    if (begun.state === "pending") begun = await submit();
+    if (begun.state === "pending") return "pending";
+    line.show("deleted", areAll ? goneNote(counted("saved")) : "Your posts are gone from every search within 10 s.");
+  });
 }
 
 function removeOwnKey(line, key) {

@@ -12,7 +12,13 @@ const longestWaitS = 3600;
 
 export function startMuteLists() {
   byId("publish-mutes").addEventListener("click", () => askToPublish(chosenIdentity(), ownMutes()));
-  byId("withdraw-mutes").addEventListener("click", () => changeList(chosenIdentity(), null));
+  byId("withdraw-mutes").addEventListener("click", () => askToWithdraw(chosenIdentity()));
+}
+
+/** @param {import("./identity.js").Identity} identity */
+function askToWithdraw(identity) {
+  const about = "Those who follow it will see these people again. Your own mutes stay.";
+  confirmFirst({ question: "Withdraw your public list?", about, verb: "Withdraw", identity }, () => changeList(identity, null));
 }
 
 /** @param {import("./identity.js").Identity} identity @param {string[]} keys */
@@ -32,7 +38,7 @@ export async function listMutes() {
       element("span", { class: "detail" }, `hides ${count(list.keys.length, "key")}`),
       button("Unfollow", unlessDoubled(() => follow(list.key, "DELETE")), { class: "plain" }))));
   byId("publish-mutes").hidden = isOwn || ownMutes().length === 0; // the peer cannot sign for a key file
-  byId("withdraw-mutes").hidden = isOwn || !key;
+  byId("withdraw-mutes").hidden = byId("published-note").hidden = isOwn || !key;
   byId("muted-section").hidden = byId("withdraw-mutes").hidden && ownMutes().length + followedLists().length === 0;
 }
 

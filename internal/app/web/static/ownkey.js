@@ -23,18 +23,26 @@ export async function openKeyFile(pem) {
 
 export const forgetKey = (key) => secrets.delete(key);
 
-/** write is one of {post}, {delete}, {purge} and {profile}. change is the id of the change of a list that it is part of. */
-export async function writeWithKey(key, write, change) {
+/**
+ * Returns a function that submits the write, and if it is called again says how far that has got.
+ * write is one of {post}, {edit}, {delete}, {purge} and {profile}. change is the id of the change of a list that it is part of.
+ */
+export async function prepareWithKey(key, write, change) {
   const secret = secrets.get(key);
   if (!secret) throw refusal("this tab no longer has the key; open its file again under Profile");
+  const prepared = await call("POST", "/v1/writes/prepare", { body: { key, ...write } }).catch(asHarmless);
+  return Object.assign(() => signAndSubmit(secret, { ...prepared, mute_list_change: change }), { base: prepared.base });
+}
+
+export async function writeWithKey(key, write, change) {
   for (let overtaken; ; ) {
-    const prepared = await call("POST", "/v1/writes/prepare", { body: { key, ...write } }).catch(asHarmless);
+    const submit = await prepareWithKey(key, write, change);
     try {
-      return await signAndSubmit(secret, { ...prepared, mute_list_change: change });
+      return await submit();
     } catch (error) {
       // An edit that another has overtaken is made again on top of that.
-      if (!error.isOvertaken || prepared.base === undefined || prepared.base === overtaken) throw error;
-      overtaken = prepared.base;
+      if (!error.isOvertaken || submit.base === undefined || submit.base === overtaken) throw error;
+      overtaken = submit.base;
     }
   }
 }

@@ -369,7 +369,7 @@ export class Results {
     });
     offer(byId("newer"), this.#overgrown ? "Show new posts" : held > 0 && `Show ${count(held, "new post")}`);
     if (this.#failure) offer(byId("more"), this.#failure.code !== "invalid" && "Try again");
-    else offer(byId("more"), this.#answer.next ? "Show more" : (this.#gaps || isUnsettled(this.#answer)) && "Try again");
+    else offer(byId("more"), this.#answer.next && (shown.length > 0 || !lacksShard(this.#answer)) ? "Show more" : (this.#gaps || isUnsettled(this.#answer)) && "Try again");
   }
 
   #cardOf(result) {

@@ -84,11 +84,12 @@ function typed() {
   typing = setTimeout(searchTyped, typingPauseMs);
 }
 
-/** Another search gets an entry in the history. Typing on, and mending a slip at once, are the same search. */
+/** Another search gets an entry in the history. Typing on in a word, and any change at once, are the same search. */
 function searchTyped() {
   const [before, query] = [current?.query ?? "", typedQuery()];
   const isReplaced = query !== "" && query[0] !== before[0];
-  const isAnother = isSubmitted || (!query.startsWith(before) && (isReplaced || Date.now() - shownAt >= readingMs));
+  const isInWord = query.startsWith(before) && !query.startsWith(`${before} `);
+  const isAnother = isSubmitted || (!isInWord && (isReplaced || Date.now() - shownAt >= readingMs));
   if (before && query !== before && isAnother) history.pushState(null, "");
   search();
 }
@@ -113,10 +114,11 @@ function searchFromAddress() {
 
 function search(visited) {
   clearTimeout(typing);
-  [shownAt, isSubmitted] = [Date.now(), false];
   current?.leave();
   const kind = form.elements.kind.value;
   const query = typedQuery();
+  if (query !== current?.query) shownAt = Date.now();
+  isSubmitted = false;
   const visit = history.state ?? Math.random();
   const isExact = query === exact;
   if (!isExact) exact = null;

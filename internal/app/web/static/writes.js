@@ -1,8 +1,9 @@
 // Makes each kind of write as an identity, whether the peer holds its secret or the page does.
-import { APIError, call, exported } from "./api.js";
+import { isUnsettled } from "./account.js";
+import { APIError, asHarmless, call } from "./api.js";
 import { keyOrName } from "./identity.js";
 import { writeWithKey } from "./ownkey.js";
-import { allPending, loadPending, pendingWrites, postOf } from "./outbox.js";
+import { loadPending, pendingWrites, postOf } from "./outbox.js";
 
 export async function sendPost(identity, post) {
   if (identity.isOwn) return (await writeWithKey(identity.key, { post })).post;
@@ -25,28 +26,14 @@ export async function sendProfile(identity, profile) {
   return call("PATCH", "/v1/profile", { body: { ...profile, as: keyOrName(identity) } });
 }
 
-/**
- * Lists the posts of a key of one's own, pending ones too. The peer cannot purge them, since it cannot sign.
- * A null until spares none. A pending one that has been begun on is listed whatever its date.
- */
-export async function postsOfOwnKey(key, until, begun) {
-  await loadPending();
-  const isCovered = (write) => !until || Date.parse(write.time) <= Date.parse(until) || begun.has(postOf(write));
-  // A delete without a text or labels has not met its post, which the purge stops.
-  const unsaved = [...pendingWrites("post"), ...pendingWrites("delete").filter(({ text, labels }) => text || labels)];
-  const saved = (await savedPostsOf(key)).filter(({ time }) => !until || Date.parse(time) <= Date.parse(until));
-  return new Set([...unsaved.filter((write) => write.key === key && isCovered(write)), ...saved].map(postOf));
-}
+/** A key's pending posts, and its pending deletes but for those that have not met their post, which a purge stops. */
+export const unsavedOf = (key) =>
+  [...pendingWrites("post"), ...pendingWrites("delete").filter(({ text, labels }) => text || labels)].filter((write) => write.key === key);
 
-/** The peer's export takes only whole pages, and gets on over a poor link. */
-async function savedPostsOf(key) {
-  const waiting = allPending().length;
-  try {
-    return await exported(key);
-  } catch {
-    await loadPending();
-    // Its own deletes can fill a thin link. While they get on, that is no outage.
-    if (allPending().length < waiting) return savedPostsOf(key);
-    throw new APIError({ code: "unavailable", message: "could not list all of your posts; try again" });
-  }
+/** Lists by id a key's pending records and its newest posts, among which are any that are dated ahead. */
+export async function latestOfOwnKey(key) {
+  await loadPending();
+  const answer = await call("GET", "/v1/search", { query: { q: `from:${key}`, limit: 100, unmuted: true } });
+  if (isUnsettled(answer)) asHarmless(new APIError({ code: "unavailable", message: "could not list your posts; try again" }));
+  return { records: new Map([...unsavedOf(key), ...answer.results].map((record) => [postOf(record), record])), areAll: !answer.next };
 }

@@ -1,0 +1,76 @@
+package web_test
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp/kb"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/app/httpapi"
+)
+
+func TestBackReturnsToAQueryThatWasReadBeforeAWordWasAdded(t *testing.T) {
+	peer := &scriptedPeer{answers: map[string]api.Answer[api.Post]{}}
+	peer.setPages("kayak", postsOf("any kayak"))
+	peer.setPages("kayak red", postsOf("a red kayak"))
+	page := openScripted(t, peer)
+	page.fill("#query", "kayak")
+	page.sees("#results .text", "any kayak")
+	time.Sleep(1100 * time.Millisecond) // the time to read it
+	page.press(" ")
+	time.Sleep(400 * time.Millisecond) // the space alone is searched for
+	page.press("red" + kb.Enter)
+	page.sees("#results .text", "a red kayak")
+	page.holds("history.back()")
+	page.hasValue("#query", "kayak")
+}
+
+func TestAnEmptyListWhoseReplicasAreDownOffersNoMore(t *testing.T) {
+	down := api.Answer[api.Post]{Partial: true, Shards: []api.ShardAnswer{{State: api.Missing}}, Next: new("2")}
+	page := openScripted(t, &scriptedPeer{answers: map[string]api.Answer[api.Post]{"down": down}})
+	page.fill("#query", "down")
+	page.sees("#more", "Try again")
+}
+
+func TestWithdrawingAListAsksFirst(t *testing.T) {
+	page := open(t, linkTo(t, withOutbox()).url)
+	page.click("#open-profile")
+	page.sees("#muted-section", "stays public")
+	page.click("#withdraw-mutes")
+	page.sees("#confirm-title", "Withdraw")
+	page.counts("#activity li", 0)
+}
+
+func TestAFirstFollowSaysThatItMakesAnIdentity(t *testing.T) {
+	page := openScripted(t, &scriptedPeer{answers: map[string]api.Answer[api.Post]{"all": {Results: postsOf("x")}}})
+	page.fill("#query", "all")
+	page.click("#results .follow-key:enabled")
+	page.sees("#confirm-text", "makes a new identity")
+}
+
+// sharedListPeer has a list of follows that another device changes.
+type sharedListPeer struct {
+	*outboxPeer
+	follows atomic.Pointer[api.Follows]
+}
+
+func (f *sharedListPeer) Follows(context.Context, string) (api.Follows, error) {
+	return *f.follows.Load(), nil
+}
+
+func TestATimelineLearnsOfAnotherDevicesFollow(t *testing.T) {
+	peer, posts := &sharedListPeer{outboxPeer: withOutbox()}, postsOf("from a new friend")
+	posts[0].Author = strings.Repeat("7", len(stranger))
+	peer.follows.Store(&api.Follows{})
+	peer.setAnswer("from:following", api.Answer[api.Post]{Results: posts})
+	page := open(t, serve(t, httpapi.Config{Peer: peer}).PageURL())
+	page.fill("#query", "from:following")
+	page.sees("#results .follow-key:enabled", "Follow")
+	peer.follows.Store(&api.Follows{Keys: []string{posts[0].Author}})
+	page.sees("#results .follow-key", "Unfollow")
+	page.want(`performance.now() < 55_000`) // any page reads the list again after a minute
+}
