@@ -222,8 +222,8 @@ func (w *walk[T]) start(ctx context.Context) bool {
 func (w *walk[T]) send(ctx context.Context, p *path, queue *[]peerid.Peer) bool {
 	limit := maxHops
 	// Silence may be of our own making, and more requests would prolong it. But an answer shows that the first have
-	// left, and a search cannot wait for the others to time out.
-	if w.rt.ep.PressedFor(w.class) && (w.answers == 0 || w.class != transport.Search) {
+	// left, and neither a search nor a write's round lasts until the others time out.
+	if w.rt.ep.PressedFor(w.class) && w.answers == 0 {
 		limit = min(w.want+spareHops, limit)
 	}
 	for len(*queue) > 0 && len(w.asked) <= limit {

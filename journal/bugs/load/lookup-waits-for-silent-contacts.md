@@ -1,6 +1,6 @@
 # One lookup among 48 waited for silent contacts
 
-Fixed for searches. **Found by** the audit of a run of 100,000 peers (d9ae4380).
+Fixed. **Found by** the audit of a run of 100,000 peers (d9ae4380).
 
 **How it showed.** On a quiet network, 71 searches of the audit were flagged and lacked a saved post. Four of the five that were traced were for a tag with about 48 lanes, within one millisecond, and ran out of time.
 In three of those nearly all calls had ended by 0.8 s, and the reader then sent next to nothing until its deadline.
@@ -13,6 +13,7 @@ The traces do not say which read was waiting, so the cause was read from the cod
 
 **Wrong cure** (a48263e2, removed). The posts of each millisecond shared a lane, so that such a search read about 8 lanes of 64. That fitted the audit's window and none that a user types, and left the stall where it was.
 
-**Left.** A post's lookups keep the bound, and probably stall in the same way. The large run has not been repeated with the fix.
+**Posts** kept the bound at first, and a review guessed that they stalled in the same way. They did. With a quarter of the contacts silent, six posts at once took 2.0 to 6.6 s, and over 3.4 s in 24 bursts of 48.
+The bound now ends with one answer for every lookup, and those bursts take 2.0 to 2.8 s. A single post of 40 words never showed it. The cost is more requests for a lookup that is late while the network queues, which we have not measured.
 
-**Test.** `TestSilentContactsHoldUpNoneOfManyLanes`, in which a quarter of the members ignore lookups. Its first form had six of ten searches flagged before the fix.
+**Test.** `TestSilentContactsHoldUpNoneOfManyLanes`, in which a quarter of the members ignore lookups. Its first form had six of ten searches flagged before the fix. `TestSilentContactsHoldUpNoBurstOfPosts` is the same for posts.
