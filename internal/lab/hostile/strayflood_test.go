@@ -17,9 +17,15 @@ import (
 	"github.com/murmur-search/murmur/internal/proto/quorum"
 )
 
-// floodWithProfiles has 320 new identities a second write to a shard whose holders have an eighth of the usual upload.
-// It returns an error if their range then mostly has no quorum.
 func (w *world) floodWithProfiles(to shard.Shard) error {
+	return w.floodRange(to, func(ctx context.Context, stranger *agent) {
+		stranger.plantStray(ctx, to, must(stranger.signer.Profile(1, strayName, "", "")))
+	})
+}
+
+// floodRange has 320 new identities a second write to a shard's range, whose holders have an eighth of the usual
+// upload. It returns an error if the range then mostly has no quorum.
+func (w *world) floodRange(to shard.Shard, write func(context.Context, *agent)) error {
 	const flooders, lasts, samples = 8, 14 * time.Second, 10
 	ranked := w.from(to.Position())
 	holders, others := ranked[:ring.Voters], ranked[ring.Voters:]
@@ -43,7 +49,7 @@ func (w *world) floodWithProfiles(to shard.Shard) error {
 				stranger, err = a.underNewIdentity(ctx)
 			}
 			if err == nil {
-				writes.Go(func() { stranger.plantStray(ctx, to, must(stranger.signer.Profile(1, strayName, "", ""))) })
+				writes.Go(func() { write(ctx, stranger) })
 			}
 		}
 	}))
@@ -83,10 +89,27 @@ func TestAFloodOfStrayProfilesLeavesTheirRangeSaving(t *testing.T) {
 	})
 }
 
-func TestKnownBugAFloodOfProfilesUnderOneNameStopsItsRange(t *testing.T) {
+func TestAFloodOfProfilesUnderOneNameLeavesItsRangeAQuorum(t *testing.T) {
+	simulate(t, 40, func(w *world) {
+		w.check(w.floodWithProfiles(shard.TermsOf(must(w.signerOf(w.writer).Profile(1, strayName, "", "")))[1].Shard))
+	})
+}
+
+// No word has enough of them to get lanes.
+func TestKnownBugAFloodOfPostsUnderManyWordsStopsTheirRange(t *testing.T) {
 	knownbug.InOneOf(t, 5, func(t *testing.T) (bug error) {
 		simulate(t, 40, func(w *world) {
-			bug = w.floodWithProfiles(shard.TermsOf(must(w.signerOf(w.writer).Profile(1, strayName, "", "")))[1].Shard)
+			to := shard.Word(word).Shard
+			var words []string
+			for i := 0; len(words) < 100; i++ {
+				if next := fmt.Sprint(word, i); w.replicas(shard.Word(next).Shard)[0] == w.replicas(to)[0] {
+					words = append(words, next)
+				}
+			}
+			bug = w.floodRange(to, func(ctx context.Context, stranger *agent) {
+				text := oneOf(stranger, words)
+				stranger.plantStray(ctx, shard.Word(text).Shard, must(stranger.signer.Post(time.Now(), text)))
+			})
 		})
 		return bug
 	})

@@ -24,11 +24,13 @@ type gate struct {
 	loans       *loans
 	cutoffPaces *lru.Cache[cutoffKind, *rate.Limiter]
 	strayPace   *rate.Limiter
+	profilePace *rate.Limiter
 }
 
 func newGate(r *Replica) *gate {
 	return &gate{
 		r: r, admitted: newAdmitted(), loans: newLoans(), cutoffPaces: newCutoffPaces(), strayPace: newStrayPace(),
+		profilePace: newStrayPace(),
 	}
 }
 

@@ -22,21 +22,33 @@ func newStrayPace() *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(limits.HomeRate/ring.Replicas), int(limits.Surge))
 }
 
-// isStray reports whether an entry is a profile that neither names its shard nor replaces a version there.
-// An honest one is rare: a quorum holds any version that was saved.
-func (r *Replica) isStray(e *shard.Entry) bool {
-	return e.Record.Kind == posting.Profile && !e.IsAtOwnTerm() && !r.holds(e.Key())
+// paceOf returns what bounds an entry, if it is a profile that replaces no version in its shard.
+//
+// A stray does not name that shard, and an honest one is rare: a quorum holds any version that was saved. Of the
+// others, a peer that is short of upload takes as many as a home takes posts, since no lanes spread them.
+func (g *gate) paceOf(e *shard.Entry) *rate.Limiter {
+	switch endpoint := g.r.Endpoint; {
+	case e.Record.Kind != posting.Profile || g.r.holds(e.Key()):
+	case !e.IsAtOwnTerm():
+		return g.strayPace
+	case endpoint.ShortOfUpload():
+		ofUsual := float64(endpoint.Budget()) / transport.DefaultUploadBitsPerSecond
+		g.profilePace.SetLimit(rate.Limit(shard.LimitsOf(false).HomeRate * ofUsual))
+		return g.profilePace
+	}
+	return nil
 }
 
-// checkPaced is checkAdmission for a writer's entry. It charges only for a stray that is admitted, and looks up
+// checkPaced is checkAdmission for a writer's entry. It charges only for one that is admitted, and looks up
 // no signers for one that has to wait.
 func (g *gate) checkPaced(ctx context.Context, e shard.Entry, pass *wire.Pass) error {
-	paced := g.r.isStray(&e) && !summons.Summoned(ctx)
-	if paced && g.strayPace.Tokens() < 1 {
+	pace := g.paceOf(&e)
+	paced := pace != nil && !summons.Summoned(ctx)
+	if paced && pace.Tokens() < 1 {
 		return transport.ErrBusy
 	}
 	err := g.checkAdmission(ctx, e, pass)
-	if err == nil && paced && !g.strayPace.Allow() {
+	if err == nil && paced && !pace.Allow() {
 		return transport.ErrBusy
 	}
 	return err

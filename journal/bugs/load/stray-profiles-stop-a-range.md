@@ -1,6 +1,6 @@
 # A flood of stray profiles kept a range from saving
 
-**Fixed** for profiles that do not name their shard, and [open](#what-is-left) for other records. **Found by** a storm on 100,000 peers (a61ae365, seed 9611). We have not run that storm again.
+**Fixed** for new profiles, and [open](#what-is-left) for other records. **Found by** a storm on 100,000 peers (a61ae365, seed 9611). We have not run that storm again.
 
 **How it showed.** One range of 50,000 had no quorum for writes from 8 s to the end, 65 s after the traffic, and 44 writes stayed pending.
 Its five replicas were honest and awake, and named one set. They often had not heard each other's polls for 20 s, and had finished no copy of each other.
@@ -48,11 +48,31 @@ Only admitted ones are charged, and a summons is exempt. The pace is the peer's 
 **Cost.** A rename or removal is a stray at a replica that lacks the old version. A quorum holds any version that was saved, so that matters only after a loss, or if the old one was still pending.
 Such a write waits while that replica is flooded, or takes over 100 of them at once. We have not measured that. The flood's 25 profiles a second still fill disks.
 
+## Under a real name
+
+Flooders that write under a name that their profiles do have were not paced, and did the same: three replicas had leases for 0, 2 and 3 s of 10.
+A fixed pace would be wrong there, as honest crowds send the same. So a second one holds only while the replica is short of upload, and goes with its budget.
+
+| Profiles a second at the usual budget | Seconds of 10 with three leases, on seeds 1 to 4 |
+|---|---|
+| 60, as for a lane, while short | 4, 10, 4, 5 |
+| 60 at any time | 10, 10, 10, 7 |
+| **25, as for a home, while short** | 10 on all |
+
+It spares a profile that replaces a version, so no removal waits for it. Three renames a second among seven peers ran just as before, to the write, on two seeds.
+
+**Test.** `TestAFloodOfProfilesUnderOneNameLeavesItsRangeAQuorum`, which was the expected failure.
+
+**Cost.** While a replica is flooded, an honest new name in any of its ranges waits its chance among the flood's. We have not measured that.
+
 ## What is left
 
-Flooders that write under a name that their profiles do have are not paced, and do the same: three replicas had leases for 0, 2 and 3 s of 10 (`TestKnownBugAFloodOfProfilesUnderOneNameStopsItsRange`).
-A post was still saved within 10 s in three of four such runs. Tombstones and posts that insist on a home probably do it too. The storm's flooders write none of these in bulk.
+Posts under a hundred words of one range do the same, and no word has enough of them to get lanes. Three replicas have leases for 1 or 2 s of 10 (`TestKnownBugAFloodOfPostsUnderManyWordsStopsTheirRange`).
+Tombstones and new versions of profiles probably do it too. The storm's flooders write none of these in bulk.
 
-A fixed pace would be wrong there, as honest crowds send the same. **The best fix to try** is back pressure. A replica sees in each poll how far a fellow's cursor is behind its log.
-While its fellows are over a lease's term behind, it would refuse new records for the shards that have the most entries in that part of the log.
-It must not refuse all: [a replica that stores nothing without a lease](busy-range-loses-every-lease.md#copies-that-were-logged-as-spans) made things far worse. And two hostile fellows must not be able to set it off by lagging.
+**Tried: back pressure.** The same pace for records of every kind, while the replica is short of upload and its lease there is in need. The flooded range then had leases for 10, 10, 6 and 10 s.
+But an honest busy range looks the same after a nap, and what writers send is its cheapest way to catch up. `TestABusyRangeGoesOnSavingAfterThreeNaps` failed on one seed of three, and `TestABusySetThatLosesTwoReplicasGoesOnSaving` on another.
+[Storing nothing without a lease](busy-range-loses-every-lease.md#copies-that-were-logged-as-spans) had failed in the same way.
+
+**The next to try** is a window. The flood is dear because each record reaches one replica, and an honest one reaches three or five. A replica sees that in its fellows' logs, a beat later.
+It would take only so many records that no two fellows have listed yet, and halve that number while they grow old. A fixed number will not do: by arithmetic, one that keeps this flood's leases holds an honest range to about 100 posts a second.
