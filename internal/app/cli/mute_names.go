@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 	"strings"
 
@@ -18,12 +20,30 @@ func (m muter) followedKeys(ctx context.Context) ([]string, error) {
 	return follows.Keys, err
 }
 
+// hiddenKeys has those of the identity's public list too, which another device may have muted.
 func (m muter) hiddenKeys(ctx context.Context) ([]string, error) {
 	mutes, err := m.me.Mutes(ctx, m.as)
+	if err != nil {
+		return nil, err
+	}
 	for _, list := range mutes.Follows {
 		mutes.Keys = append(mutes.Keys, list.Keys...)
 	}
-	return mutes.Keys, err
+	published, err := m.publishedKeys(ctx)
+	return append(mutes.Keys, published...), err
+}
+
+func (m muter) publishedKeys(ctx context.Context) (keys []string, err error) {
+	identities, err := m.me.Identities(ctx)
+	own, notKey := posting.ParseKey(cmp.Or(keyAmong(identities, cmp.Or(m.as, api.DefaultIdentity)), m.as))
+	if err != nil || notKey != nil { // an identity that is yet to be made has no list
+		return nil, err
+	}
+	set, err := api.ReadSet(ctx, m.me.Search, own.String(), api.MuteListLabel, math.MaxInt)
+	for key := range set.Keys() {
+		keys = append(keys, key.String())
+	}
+	return keys, err
 }
 
 func (m muter) publisherKeys(ctx context.Context) (keys []string, err error) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/world"
 )
 
 // namesakes gives one person a page. Those with the keys "0" to "4" are called bob, and the rest bobby.
@@ -45,4 +46,19 @@ func TestANameOnAListIsSoughtAmongAllItsBearers(t *testing.T) {
 			t.Errorf("of %q it takes %q: %v", c.listed, key, err)
 		}
 	}
+}
+
+func TestANameIsSoughtOnTheListThatAnotherDeviceHasPublished(t *testing.T) {
+	world.InWorld(t, 6, 100, func(t *testing.T, w *world.World) {
+		bob := world.Must(w.Peers[1].SetProfile(w.Ctx, api.ProfileDraft{Username: "bob"})).Key
+		phone := w.Phone()
+		if _, err := (muter{me: phone}).onlyBearer(w.Ctx, "bob", muter.hiddenKeys); !errors.Is(err, api.ErrNotFound) {
+			t.Errorf("with no identity: %v", err)
+		}
+		world.Must(0, phone.SetMuted(w.Ctx, bob, true))
+		world.Must(phone.PublishMutes(w.Ctx, "", true))
+		if key, err := (muter{me: w.LaptopOf(phone)}).onlyBearer(w.Ctx, "bob", muter.hiddenKeys); key != bob {
+			t.Errorf("it takes %q: %v", key, err)
+		}
+	})
 }
