@@ -93,5 +93,13 @@ Dropping the withdrawal in that case was rejected. It cannot tell a later publis
 | The id names the set and its epoch, as it names a purge's epoch | Not built. With 20 more of that field's 40 bits in use, a withdrawal would delete about one ordinary post in 250,000 (computed). |
 | A tombstone that follows from the withdrawal and the record's labels | Not built. An id hashes labels and keys together, so the proof would have to show the keys. It takes another hash for set records, and a draft has one id in every release. |
 
+Three more cures were weighed when [removals](../bugs/writes/unfollow-loses-to-earlier-follow.md) were built. None was built:
+
+| Option | Why not |
+|---|---|
+| Holders keep void records, and leave them out of their pages | Devices find what to delete by those pages, so nothing would ever be deleted. A fetch by id, and every holder, would still have the keys. |
+| A withdrawal's peer reads the list for as long as it names a gap | An accepted gap may never end, so an idle phone would never be silent. It would not outlast a restart, or help an app. |
+| Hold the pending keys that a withdrawal ends | A confirm would have to sign them in the new epoch, which is what a new publishing does. The withdrawal is the later request, and the mutes stay on their peer. |
+
 **Tests.** `TestCrossingChangesLoseNoKeyAndBringNoneBack` runs the pure rules. Of its 60 seeds, 57 fail if entries get fresh ids, 42 if a pack goes before its entries are saved, and 20 if readers ignore epochs.
 `TestCrossingChangesOfAListLoseNoKeyAndLeakNone` runs two devices and an app on two more, through cuts, restarts and wrong clocks.

@@ -170,7 +170,8 @@ func (h *household) check(stream *world.Stream) {
 	}
 	stream.Mu.Lock()
 	defer stream.Mu.Unlock()
-	if len(stream.Skips) == 0 && !slices.Equal(slices.Sorted(slices.Values(stream.Shown)), slices.Sorted(slices.Values(ids))) {
+	slices.Sort(ids)
+	if len(stream.Skips) == 0 && !slices.Equal(slices.Sorted(slices.Values(stream.Shown)), ids) {
 		h.w.T.Fatalf("the stream has %q, and a search %q", stream.Shown, ids)
 	}
 }

@@ -202,12 +202,7 @@ func (a *Account) writeInChange(
 		case len(record.Payload) > len(c.owner) && a.publisher.EpochAt(c.owner, keyset.EntryTime(record.ID.Time())) > 0:
 			return outcome, errJustPurged // that purge would take the pack's entries
 		case posting.RemovesFrom(record.Text, record.Labels) != "":
-			receipt, err := a.post(whole, record, origin)
-			if err == nil {
-				a.watchWithdrawal(record)
-				a.noteRemoval(c, a.setRecord(record))
-			}
-			return api.Outcome{State: receipt.State, Post: &receipt}, err
+			return a.postRemoval(whole, c, record, origin)
 		default:
 			origin.Imported = c.Public // so that a long list leaves the member some of the rate
 			receipt, err := a.post(whole, record, origin)

@@ -2,10 +2,12 @@ package account
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/client/publish"
 	"github.com/murmur-search/murmur/internal/data/keyset"
 	"github.com/murmur-search/murmur/internal/data/posting"
 )
@@ -22,6 +24,21 @@ func (a *Account) removalsDue(c *listChange) []keyset.Record {
 		return removals.Of(setOf(c.unmuted, c.unfollowed).without(c.named))
 	}
 	return nil
+}
+
+// postRemoval lets the rate refuse no unfollow, as it refuses no delete.
+func (a *Account) postRemoval(
+	ctx context.Context, c *listChange, removal *posting.Record, origin publish.Origin,
+) (api.Outcome, error) {
+	receipt, err := a.post(ctx, removal, origin)
+	if errors.As(err, new(*api.RateLimitError)) && len(c.unfollowed) > 0 {
+		receipt, err = bareReceipt(removal.ID, api.Pending), a.publisher.Defer(removal)
+	}
+	if err == nil {
+		a.watchWithdrawal(removal)
+		a.noteRemoval(c, a.setRecord(removal))
+	}
+	return api.Outcome{State: receipt.State, Post: &receipt}, err
 }
 
 // noteRemoval spares later publishings the keys of a removal, so that a repeat goes on from there.

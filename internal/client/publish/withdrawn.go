@@ -39,3 +39,17 @@ func (j *job) dropWithdrawn(why error) {
 		return err
 	})
 }
+
+// Defer puts a post that the rate has refused in the outbox, where it waits for its allowance.
+func (p *Publisher) Defer(post *posting.Record) error {
+	t, key := task{Record: post.Raw, Accepted: p.Verifier.Now().UnixMicro()}, taskKey(post.ID, post.Sum)
+	p.mu.Lock()
+	isFull := len(p.jobs) >= maxJobs
+	t.Caution.Heard = p.heard(post.Author)
+	p.mu.Unlock()
+	if isFull {
+		return ErrOutboxFull
+	}
+	defer p.wake(true)
+	return p.Store.Update(func(w store.Writer) error { return t.put(w, key) })
+}

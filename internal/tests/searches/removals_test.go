@@ -93,3 +93,39 @@ func TestAPendingPackLosesOnlyTheKeyThatHasBeenUnmuted(t *testing.T) {
 		expectPublic(w, laptop, pests(1, keyset.PackSize+1)...)
 	})
 }
+
+func TestTheRateRefusesNoUnfollow(t *testing.T) {
+	InWorld(t, 6, 2, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		NextPeriod()
+		Must(phone.SetFollowed(w.Ctx, "", pest(0), true))
+		w.Save(phone, api.Draft{Text: "ferry"})
+		for _, device := range []*Peer{phone, laptop} { // only the first knows that the slots are taken
+			state := Must(device.SetFollowed(w.Ctx, "", pest(0), false)).State
+			if left := Must(device.Follows(w.Ctx, "")).Keys; state != api.Pending || len(left) > 0 {
+				t.Errorf("the unfollow is %s, and leaves %q", state, left)
+			}
+		}
+		w.Drain(phone)
+		w.Drain(laptop)
+		NextPeriod()
+		Must(phone.SetFollowed(w.Ctx, "", pest(0), true))
+		expectFollowed(w, phone, pest(0))
+	})
+}
+
+func TestCancellingAnUnfollowsDeleteKeepsTheFollow(t *testing.T) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+		cutOff, phone := cutOffAtTheGate(w), w.Phone()
+		Must(phone.SetFollowed(w.Ctx, "", pest(0), true))
+		time.Sleep(time.Minute)
+		cutOff.Store(phone)
+		Must(phone.SetFollowed(w.Ctx, "", pest(0), false))
+		cutOff.Store(nil)
+		Must(phone.Cancel(w.Ctx, Must(phone.Pending(w.Ctx))[0].ID))
+		Offline(phone, false)
+		w.Drain(phone)
+		expectFollowed(w, phone, pest(0))
+	})
+}
