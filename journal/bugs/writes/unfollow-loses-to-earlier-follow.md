@@ -28,3 +28,4 @@ Fixed where the peer holds the identity's secret.
 **Left.** An app's peer has no secret, so it neither makes removals nor reads them: `TestKnownBugAnAppsUnfollowLosesToAnEarlierPendingFollow`. Whatever that peer could work out from a key alone, anybody could. The cure is a secret that the app derives and hands to its peer, which changes the API and trusts a gateway with it. An earlier release's unfollows left nothing, so an old file still undoes those.
 
 **Tests.** `searches/removals_test.go` has seven orders of saved and pending requests, each with the devices returning in both orders. `TestAnImportHeedsTheUnfollowOfAnotherRecord`.
+`TestNothingThatIsSavedIsLostOnThreeDevices` mixes follows, posts, edits, deletes, cancels, exports and imports with cuts, restarts and wrong clocks. It failed on 4 of 16 seeds before, each time by this bug, and on none of 240 after.
