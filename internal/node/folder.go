@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/network"
 )
 
 // foreignCallMemory outlasts the pauses at which members call one that they have lost.
@@ -28,9 +29,25 @@ func (n *Node) noteForeignCall(from netip.AddrPort) {
 	case n.secret != nil: // it cannot ask the caller, whose address anyone could have forged
 	case !last.isRecent():
 		n.cfg.Log.Warn("a peer of another network calls this founder", "peer", from, "advice", foreignCallAdvice)
-	case last.from != from: // a network that has saved a post has two more members
+	case !n.isOneCaller(last.from, from): // a network that has saved a post has two more members
 		n.noteRefounding(n.clock.Now().Add(-time.Since(n.started)).Unix())
 	}
+}
+
+// isOneCaller reports whether two addresses cannot both be members of a network that was founded here before.
+// A public one has one member in a subnet. The members of a private one can share even a host.
+func (n *Node) isOneCaller(a, b netip.AddrPort) bool {
+	arePublic := n.rules.Public && network.IsPublic(a.Addr()) && network.IsPublic(b.Addr())
+	return a == b || arePublic && subnetOf(a) == subnetOf(b)
+}
+
+// subnetOf returns the /24 or /48. Places would not do, since two IPv6 subnets can share one here and not there.
+func subnetOf(addr netip.AddrPort) netip.Prefix {
+	ip := addr.Addr().Unmap()
+	if ip.Is4() {
+		return netip.PrefixFrom(ip, 24).Masked()
+	}
+	return netip.PrefixFrom(ip, 48).Masked()
 }
 
 // mayBeCalledAmiss reports whether a call that did not open may be a member's, for this address's last owner.

@@ -41,7 +41,7 @@ It tells the members that have joined already. Each heeds only the peer that it 
 Newcomers that come sooner answer with no flag until then.
 One caller could take two hellos in a row, and the mark then came too late for the test of newcomers at 3 of 24 seeds. Now the caller that has just answered is passed over, and 60 of 60 pass.
 
-**Cost.** A stranger with two sockets, who knows a founder's address in its first ten minutes, makes its operators accept a loss that never was. So does founding anew at the address of a network that still runs.
+**Cost.** A stranger with two sockets, who knows a founder's address in its first ten minutes, makes its operators accept a loss that never was. So does founding anew at the address of a network that still runs. On a public network it [now takes two subnets](../bugs/hostile-peers/two-sockets-flag-a-new-network.md).
 
 **Restarts.** At first only the run that made the peer watched for calls, so a founder that was stopped after 2 s and started as a service marked nothing.
 Now the store says that a peer is new, with whom it joined and what it has marked, until one run has lasted ten minutes and there are three members.

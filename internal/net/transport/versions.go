@@ -97,7 +97,9 @@ func (e *Endpoint) noteUnreadCall(from netip.AddrPort, size int) {
 // Probes are few, so a caller that has just answered one leaves the next to another.
 func (e *Endpoint) probeCaller(from netip.AddrPort, size int) {
 	e.mu.Lock()
-	known := from == e.versions.foreign && e.now()-e.versions.foreignAt < versionMemory
+	last := e.versions.foreign
+	same := from == last || e.oneCaller != nil && e.oneCaller(from, last)
+	known := same && e.now()-e.versions.foreignAt < versionMemory
 	e.mu.Unlock()
 	if !known && amplification*size >= wireBytes(helloBytes, from) {
 		if hello := e.probe(from); hello != nil {
