@@ -95,6 +95,7 @@ type exchangeTable struct {
 	idle      chain[exchange] // oldest first
 	idleBytes int
 	evicted   evictedCalls
+	early     earlyCalls
 	handlers  int
 	bySender  map[peerid.ID]int // handlers running
 }

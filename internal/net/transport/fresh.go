@@ -2,7 +2,10 @@ package transport
 
 import (
 	"cmp"
+	"slices"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
 )
@@ -55,6 +58,32 @@ func (e *evictedCalls) add(sender peerid.ID, call datedCall) {
 	e.young[sender] = call
 }
 
+// Few peers have a fast clock, and each stops dating calls by it at our first answer.
+const maxEarlySenders, maxEarlyCalls = 4096, 32
+
+// earlyCalls holds the ids of the calls that came before their dates. Their callers ask again, so a recording must
+// not run when its date comes.
+type earlyCalls struct {
+	bySender *simplelru.LRU[peerid.ID, []uint64]
+}
+
+func (e *earlyCalls) has(key exchangeKey) bool {
+	if e.bySender == nil {
+		return false
+	}
+	calls, _ := e.bySender.Peek(key.sender)
+	return slices.Contains(calls, key.call)
+}
+
+func (e *earlyCalls) add(key exchangeKey) {
+	if e.bySender == nil {
+		e.bySender, _ = simplelru.NewLRU[peerid.ID, []uint64](maxEarlySenders, nil) // fails only for a size below 1
+	}
+	if calls, _ := e.bySender.Peek(key.sender); !slices.Contains(calls, key.call) {
+		e.bySender.Add(key.sender, append(calls[max(len(calls)+1-maxEarlyCalls, 0):], key.call))
+	}
+}
+
 // remembered is how far behind the clock those dates begin that no earlier run has taken. It is negative just after
 // a restart, since the last run took dates that were ahead.
 func (e *Endpoint) remembered(running time.Duration) time.Duration {
@@ -64,10 +93,15 @@ func (e *Endpoint) remembered(running time.Duration) time.Duration {
 	return min(running, maxBehind)
 }
 
-// isFresh reports whether a new exchange cannot be a recording of one that has been forgotten.
+// isFresh reports whether a new exchange cannot be a recording of one that has been forgotten or refused.
+// It notes an early one.
 func (e *Endpoint) isFresh(x *exchange, running time.Duration) bool {
 	now := e.clock()
-	return x.date >= now.Add(-e.remembered(running)).UnixMilli() && x.date <= now.Add(maxAhead).UnixMilli() &&
+	if x.date > now.Add(maxAhead).UnixMilli() {
+		e.exchanges.early.add(x.key)
+		return false
+	}
+	return x.date >= now.Add(-e.remembered(running)).UnixMilli() && !e.exchanges.early.has(x.key) &&
 		datedCall{x.date, x.key.call}.after(e.exchanges.evicted.newest(x.key.sender))
 }
 

@@ -3,9 +3,11 @@ package transport
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
 )
 
@@ -107,18 +109,69 @@ func TestAWrongClockCostsOneRoundTrip(t *testing.T) {
 	}
 }
 
-func TestKnownBugARequestFromAVeryFastClockRunsAgainWhenItsDateComes(t *testing.T) {
+func TestARequestFromAVeryFastClockDoesNotRunAgainWhenItsDateComes(t *testing.T) {
+	for _, ahead := range []time.Duration{maxAhead + time.Second, time.Minute, 24 * time.Hour} {
+		inNetwork(t, func(t *testing.T, n *testNetwork) {
+			a, b := n.start(1, offBy(ahead)), n.start(2, Config{})
+			var calls sync.WaitGroup
+			for range 3 {
+				calls.Go(func() { a.ask(ping, b, order{}) })
+			}
+			calls.Wait()
+			recorded := n.takeLog()
+			time.Sleep(ahead)
+			if replay(recorded, a.peer.Addr, n.listen(testAddr(3))); b.Stats().Served != 3 {
+				t.Errorf("three requests that were dated %v ahead ran %d times", ahead, b.Stats().Served)
+			}
+			wantTrips(t, "a new call", a.ask(ping, b, order{}), 1)
+		})
+	}
+}
+
+func TestOneSenderCannotCrowdOutAnothersEarlyCalls(t *testing.T) {
+	var early earlyCalls
+	honest, hostile := exchangeKey{sender: peerid.ID{1}}, exchangeKey{sender: peerid.ID{2}}
+	early.add(honest)
+	for hostile.call = range 2 * maxEarlySenders * maxEarlyCalls {
+		early.add(hostile)
+	}
+	if kept, _ := early.bySender.Peek(hostile.sender); !early.has(honest) || len(kept) > maxEarlyCalls {
+		t.Errorf("the flooder has %d calls kept, and the other's is kept: %t", len(kept), early.has(honest))
+	}
+}
+
+func ranAgain(server *Endpoint, served uint64) func() error {
+	return func() error {
+		if server.Stats().Served > served {
+			return errors.New("the request has run again")
+		}
+		return nil
+	}
+}
+
+func TestKnownBugARequestFromAVeryFastClockRunsAgainAfterARestart(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		a, b := n.start(1, offBy(time.Minute)), n.start(2, Config{})
 		a.ask(ping, b, order{})
 		recorded := n.takeLog()
+		_ = b.Close()
+		b = n.start(2, Config{Restarted: true})
 		time.Sleep(time.Minute)
 		replay(recorded, a.peer.Addr, n.listen(testAddr(3)))
-		knownbug.Always(t, func() error {
-			if b.Stats().Served > 1 {
-				return errors.New("the request has run again")
-			}
-			return nil
-		})
+		knownbug.Always(t, ranAgain(b.Endpoint, 0))
+	})
+}
+
+func TestKnownBugARequestRunsAgainOnceItsServersClockIsSetBack(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		var back atomic.Int64
+		wall := func() time.Time { return time.Now().Add(-time.Duration(back.Load())) }
+		a, b := n.start(1, Config{}), n.start(2, Config{Now: wall})
+		a.ask(ping, b, order{})
+		recorded := n.takeLog()
+		time.Sleep(time.Minute)
+		back.Store(int64(time.Minute))
+		replay(recorded, a.peer.Addr, n.listen(testAddr(3)))
+		knownbug.Always(t, ranAgain(b.Endpoint, 1))
 	})
 }

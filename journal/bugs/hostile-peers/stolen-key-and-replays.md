@@ -36,7 +36,7 @@ Milliseconds also end the replay after a quick restart, with no time of doubt: t
 
 **Cost.** Two more bytes a request. A wrong clock now costs a round trip for each server, where it cost one for each call without a token. A call whose every datagram is lost for 10 s takes a round trip more.
 
-**Left.** A date in the future. A server that restarts within the caller's lead cannot tell, and one that refused a call as too far ahead takes its recording when that date comes. Both need memory on disk, or a handshake.
+**Left.** A date in the future. A server that restarts within the caller's lead cannot tell, and one that refused a call as too far ahead takes its recording when that date comes. Both need memory on disk, or a handshake. [The second is now remembered for a run](early-request-runs-later.md).
 Expected to fail: `TestKnownBugARequestFromAFastClockRunsAgainAfterAQuickRestart`.
 
 **Tests.** `TestARecordedRequestDoesNotRunAgainAfterARestart`, `…OnceItsSenderIsForgotten`, `TestAWrongClockCostsOneRoundTrip`.
