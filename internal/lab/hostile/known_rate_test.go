@@ -74,3 +74,20 @@ func TestKnownBugOneReplicaSpreadsPostsThatWereNeverAdmitted(t *testing.T) {
 		knownbug.Always(w.T, func() error { return beatsTheRate(len(found)) })
 	})
 }
+
+// No rule for new posts reaches these, since a release may have saved the same bytes.
+func TestKnownBugOneReplicaSpreadsBackdatedPostsThatWereNeverAdmitted(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.rules.Rate = rate
+		var wares []wire.Stocked
+		for i := range 3 * rate {
+			post := must(w.writersKey().Post(time.Now().Add(-61*time.Minute), fmt.Sprint(word, " ", i)))
+			wares = append(wares, stocked(shard.Entry{Shard: wordShard(), Record: post}))
+		}
+		w.corrupt(w.replicas(wordShard())[:1], peddle(func(*agent, ring.Arc) []wire.Stocked { return wares }))
+		w.start()
+		time.Sleep(due)
+		found, _ := w.search(w.reader, word)
+		knownbug.Always(w.T, func() error { return beatsTheRate(len(found)) })
+	})
+}
