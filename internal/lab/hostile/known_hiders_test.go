@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,11 +15,13 @@ func TestKnownBugReplicasThatHidePostsKeepTheirPlaces(t *testing.T) {
 	for name, careful := range map[string]bool{"careless": false, "careful": true} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 56, func(w *world) {
+				var hid atomic.Bool
 				hide := on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
 					reply, err := c.honest()
 					read := &c.request.Body
 					if !c.Overlay.Neighbours(c.from) && (!careful || read.Low != read.High) {
 						reply.Body = emptyPage(read)
+						hid.Store(true)
 					}
 					return reply, err
 				})
@@ -27,6 +30,10 @@ func TestKnownBugReplicasThatHidePostsKeepTheirPlaces(t *testing.T) {
 				for range 12 {
 					w.publish(1)
 					time.Sleep(due)
+					w.search(w.reader, word)
+				}
+				if !hid.Load() {
+					w.Fatal("nothing was hidden")
 				}
 				knownbug.Always(w.T, func() error {
 					if len(w.banned()) == 0 {

@@ -2,7 +2,7 @@
 
 **Found by** the project's own documents. Still open.
 
-## One tombstone in any number of shards: three fixes failed
+## One tombstone in any number of shards: four fixes failed
 
 **How it showed.** One slot stored the tombstone of no post in 100 of 100 shards.
 
@@ -17,6 +17,18 @@ But the list gives every replica hashes of all the post's words, which a diction
 
 **A third attempt** (3716bbf) needed nothing of the writer. A replica let one admission bring a tombstone into 2,000 homes, more than any post has terms. But an admission is no secret, and does not name who may present it.
 Another peer used one up on invented words, and then no replica took the author's own tombstone under the post's word. The bound was also each replica's, so five stored it in 10,000 shards.
+
+**A fourth attempt** built that hash tree, since the wire may now change. A claim for a tombstone or profile named the root over up to 2,048 homes, and each write carried its path of 176 bytes.
+Only the replicas' side and a hostile writer were built. The expected failures for tombstones and profiles passed, but only because their attackers did not know the tree. One that did, in one run among 12 members:
+
+| The tombstone | Stored |
+|---|--:|
+| of no post, under words outside its tree | 0 of 20 |
+| of no post, under invented words that it had put in its tree | 20 of 20 |
+| of a saved post, with the free pass of its author's shard | 100 of 100 |
+
+So a slot buys a bounded number of shards, but a flood needs no slot. A free pass cannot be tied to a tree either. The author's shard has erased the text, so it could check no root, and it must sign anew for each holder or device that finishes the delete with other words.
+Signing only one root would let a stranger ask first, and keep the delete from its true words. This also showed that anybody can get that pass: `TestKnownBugAStrangerStoresAnothersTombstoneInAnyShards`.
 
 **No fix keeps every delete.** The delete of a cancelled post shows a replica a tombstone, a slot and a shard, and the text that would tie them together is gone. An invented one shows the same. Whichever a replica refuses may be the honest one.
 Nor can it drop such a tombstone later, since a backup or a peer that was away may bring the post at any time.

@@ -62,7 +62,21 @@ A liar can sign the same bytes today, with a date of that time, and four honest 
 | The admission, stored with each posting | 283 bytes, which about doubles a posting | Its signers can be checked for an hour, so the liar backdates by that. |
 | A slot that the author signs into the post, in the period of its date | A second signature once the slot is known, so another round trip for apps. Imports and two offline devices can have any number of posts in one period. | The liar takes the next period back. At the default rate one period's 30 posts fill a page of 20 anyway. |
 
-Expected to fail: `TestKnownBugOneReplicaSpreadsPostsThatWereNeverAdmitted`, `TestKnownBugOneReplicaShowsPostsThatWereNeverAdmitted`.
+**Built and not kept: passes for an hour.** That argument holds only for old dates, so a flood could at least be sunk below the last hour's posts. Replicas kept each pass in memory and sent it with their copies,
+and a fellow took a post of the last hour only with a valid one. Two tests of an honest last copy still passed. A liar offered 12 posts at a rate of 4, among 12 members (one run each):
+
+| The liar | Found |
+|---|--:|
+| offers posts of this moment to its fellows | within the rate |
+| dates them 61 minutes back | 12 |
+| shows posts of the last minute in its own pages | 12 |
+
+The second row is every word with under a page of posts an hour, whose first page the liar still fills. The third needs readers to demand passes too, which was not built.
+They would have to look up the gate of each such post's author within the search, and could then not tell a false pass from one whose gate is out of reach.
+To drop the post would hide a saved one, and to flag the answer would let one replica flag all of its words. Passes would also have to be on disk, or a restart would strand a last copy.
+Relays' pages that prove themselves have the same need, and were not tried.
+
+Expected to fail: `TestKnownBugOneReplicaSpreadsPostsThatWereNeverAdmitted`, `TestKnownBugOneReplicaSpreadsBackdatedPostsThatWereNeverAdmitted`, `TestKnownBugOneReplicaShowsPostsThatWereNeverAdmitted`.
 
 **Loans stay.** A post that is planted on a returning peer has the same bytes as the last copy of one that its side saved, so it gets a lapsed slot. Three tests had switched loans off and expected it to stay out.
 They now run as shipped, plant 40 posts at a rate of 2, and check that each post which is found has had a slot of its own (`…CannotPlantAPostPastTheRate`).
