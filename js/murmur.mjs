@@ -5,6 +5,7 @@ import { following, isLoosening, matcher, mayBeNamed } from "./matching.mjs";
 import {
   base64Of,
   bytesOf,
+  epochOver,
   hexOf,
   idOf,
   isDisputed,
@@ -33,7 +34,10 @@ import { fold } from "./words.mjs";
  * @typedef {Signed & Required<ProfileDraft> & {key: string, version: number, counters: number[], merged: Signed[]}} Profile
  */
 /** @typedef {{state: "saved" | "pending" | "deleted", id: string, held?: string}} Receipt */
-/** @typedef {{own: string[], permit: string[], signed: Uint8Array, record: Record}} Offer a gateway's, to be signed */
+/**
+ * @typedef {{own: string[], permit: string[], signed: Uint8Array, record: Record, purged: number}} Offer
+ * a gateway's, to be signed. purged is the epoch of the last purge of a post's date that the gateway has shown, or 0.
+ */
 /** @typedef {{since?: string, until?: string, only_late?: boolean}} Span */
 /** @typedef {{limit?: number, cursor?: string}} Page */
 /** @typedef {Pick<Storage, "getItem" | "setItem">} Memory */
@@ -468,7 +472,7 @@ export class Gateway {
     const first = await checked(await this.#prepare(write, kind));
     // Either gateway could offer a record that has already lost, so the one that beats the other's is signed.
     const asking = second && withinTheRate(() => second.#prepare(write, kind));
-    const choosing = asking?.then((other) => (beats(other.record, first.record) ? checked(other) : first));
+    const choosing = asking?.then((other) => (beats(other, first) ? checked(other) : first));
     const chosen = (await choosing?.catch(() => first)) ?? first;
     const { signed, record } = chosen;
     const outcome = await this.#submit(chosen, first.permit);
@@ -490,13 +494,15 @@ export class Gateway {
    * @returns {Promise<Offer>}
    */
   async #prepare(write, kind) {
-    const { messages } = await this.#send("/v1/writes/prepare", { key: this.key, ...write });
+    const { messages, purge } = await this.#send("/v1/writes/prepare", { key: this.key, ...write });
     const [own, permit] = [messages.slice(0, messagesOf(write)), messages.slice(messagesOf(write))];
     if (permit.length > 1 || (permit.length > 0 && !this.#isPermit(bytesOf(permit[0])))) {
       throw forged("asked for something other than this week's permit, and probably needs an upgrade");
     }
     const signed = bytesOf(own[0]);
-    return { own, permit, signed, record: this.#read(signed, kind) };
+    const record = this.#read(signed, kind);
+    const [shown] = purge && kind === kinds.post ? await this.#verified([purge], kinds.tombstone) : [];
+    return { own, permit, signed, record, purged: shown ? epochOver(shown.record, record) : 0 };
   }
 
   /**
@@ -661,13 +667,18 @@ export class Gateway {
 }
 
 /**
- * Tells whether one gateway's record for a write is safer to sign than another's: it passes fewer purges, or is later.
- * @type {(record: Record, other: Record) => boolean}
+ * Tells whether one gateway's record for a write is safer to sign than another's: it passes a purge that the other has
+ * missed, or fewer purges, or is later. A gateway that knows of a purge may keep the id that it gave a draft before.
+ * @type {(offer: Offer, otherOffer: Offer) => boolean}
  */
-function beats(record, other) {
+function beats(offer, otherOffer) {
+  const [record, other] = [offer.record, otherOffer.record];
   if (record.kind === kinds.profile) return readProfile(record).version > readProfile(other).version;
   if (record.kind !== kinds.post) return false;
-  if (!record.edit && record.epoch !== other.epoch) return Number(record.epoch) < Number(other.epoch);
+  if (!record.edit && record.epoch !== other.epoch) {
+    const [low, high] = Number(record.epoch) < Number(other.epoch) ? [offer, otherOffer] : [otherOffer, offer];
+    return offer === (high.purged === high.record.epoch && low.purged < high.purged ? high : low);
+  }
   const [date, otherDate] = [record, other].map(readPost).map(({ time, edited = time }) => edited);
   return date > otherDate;
 }

@@ -361,6 +361,36 @@ test("a first gateway cannot have the second save a record that has already lost
   assert.deepEqual(texts, ["ferry", "ferry at two"]);
 });
 
+test("of two gateways, one that has missed a purge or invents one does not choose a dated post's epoch", async () => {
+  const [keys, second] = [await newKeys(), String(process.env.MURMUR_SECOND_GATEWAY)];
+  const eve = await connect(url, { keys, second });
+  const send = async (/** @type {string} */ path, /** @type {object} */ body) =>
+    (await honestFetch(path, { method: "POST", body: JSON.stringify(body) })).json();
+  const post = { text: "picnic", time: "2024-01-01T00:00:00Z" };
+  const outdated = await send(`${second}/v1/writes/prepare`, { key: eve.key, post });
+  const { messages } = await send(`${url}/v1/writes/prepare`, { key: eve.key, purge: { all: true } });
+  const sign = async (/** @type {string} */ message) =>
+    Buffer.from(await crypto.subtle.sign("Ed25519", keys.privateKey, Buffer.from(message, "base64")))
+      .toString("base64");
+  await send(`${url}/v1/writes`, { messages, signatures: await Promise.all(messages.map(sign)) });
+
+  const inflated = await send(`${second}/v1/writes/prepare`, { key: eve.key, post });
+  const bytes = Buffer.from(inflated.messages[0], "base64");
+  bytes[58] = 9; // the epoch's low byte
+  assert.equal(readRecord(bytes).epoch, 9);
+  inflated.messages[0] = bytes.toString("base64");
+  for (const offer of [outdated, inflated]) {
+    caller++;
+    const signed = [];
+    lying(async (path, init) => {
+      if (path.endsWith("/writes")) signed.push(JSON.parse(String(init?.body)).messages[0]);
+      return path === `${second}/v1/writes/prepare` ? Response.json(offer) : honestFetch(path, init);
+    });
+    await eve.publish(post);
+    assert.deepEqual(signed.map((message) => readRecord(Buffer.from(message, "base64")).epoch), [1, 1]);
+  }
+});
+
 test("a lone gateway gets no signature for an outdated edit or a needless epoch, and gives no other receipt", async () => {
   const id = await saved(bob.publish({ text: "tide" }));
   const prepare = (/** @type {object} */ write) =>

@@ -126,6 +126,17 @@ export function readPost({ body, edit }) {
   return { time, text: textOf(fields.rest), ...(edit && { edited: timeOf(edit.time) }) };
 }
 
+/**
+ * Returns the epoch of a purge or an announcement that covers a post's date, and 0 for any other tombstone.
+ * @type {(tombstone: Record, post: Record) => number}
+ */
+export function epochOver({ author, body }, post) {
+  const fields = new Fields(body);
+  const [epoch, , label, until] = [fields.number(8), fields.take(12), fields.take(5), fields.number(7)];
+  const isPurge = ["swept", "until", "begun", "leapt"].includes(String.fromCharCode(...label)) && epoch < 1024;
+  return isPurge && author === post.author && new Fields(post.body).number(8) < until ? epoch : 0;
+}
+
 /** The most homes that a retraction names. */
 const maxSpared = 480;
 

@@ -904,6 +904,13 @@ components:
         signatures: {type: array, items: {type: string, format: byte}, description: "The caller adds an Ed25519 signature of each message, in order."}
         request_id: {type: string}
         base: {type: integer, minimum: 0, description: The version whose other fields a profile keeps. The write gets a 409 if that is no longer the newest.}
+        purge:
+          type: object
+          description: The key's last purge that covers a dated post. It shows that another peer's offer with a lower epoch has lost.
+          required: [signed, signature]
+          properties:
+            signed: {type: string, format: byte}
+            signature: {type: string, format: byte}
         mute_list_change: {type: string, description: "The id of a change of a list of mutes, which the app adds to each of that change's writes. The write gets a 409 if that has been stopped."}
 
     Outcome:

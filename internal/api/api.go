@@ -321,7 +321,7 @@ type Profile struct {
 	FollowedBy int  `json:"followed_by,omitempty"`
 }
 
-// SignedVersion is a version of a profile as its author signed it.
+// SignedVersion is a version of a profile, or a purge, as its author signed it.
 type SignedVersion struct {
 	Signed    []byte `json:"signed"`
 	Signature []byte `json:"signature"`

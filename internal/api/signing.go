@@ -36,6 +36,8 @@ type Prepared struct {
 	RequestID  string   `json:"request_id,omitempty"`
 	// Base is the version whose other fields a profile keeps. Submit fails with ErrConflict if that is no longer the newest.
 	Base *uint64 `json:"base,omitempty"`
+	// Purge is the key's last that covers a dated post. It shows that an offer with a lower epoch has lost.
+	Purge *SignedVersion `json:"purge,omitempty"`
 	// MuteListChange, if the app sets it, is the ID of one. Submit fails with ErrConflict if that has been stopped.
 	MuteListChange string `json:"mute_list_change,omitempty"`
 }

@@ -59,10 +59,12 @@ const (
 	// ByPurge is a post that may be older than another device's purge.
 	ByPurge Hold = "purge"
 	// ByFlag is a post whose author's shard is flagged, and may hide such a purge. It goes on when the flag ends.
+	// So is an edit of a profile whose date is unknown, while that shard may hide another.
 	ByFlag Hold = "flag"
 	// ByClock is a post that a wrong clock has dated. One that is dated ahead goes on when its date comes.
 	ByClock Hold = "clock"
 	// ByLoss is a saved post or profile that every shard has lost, so that its delete may have been lost too.
+	// So is an edit of such a post.
 	ByLoss Hold = "lost"
 	// ByVersion is the delete of an imported post that may be a later version of one that the member has deleted.
 	// Or it is an edit whose date may be wrong.

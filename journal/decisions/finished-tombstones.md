@@ -42,11 +42,9 @@ Such a holder keeps the tombstone as unfinished. Its fellows then still list the
 in turn, and no request had to be added. The first version forgot that a holder can also bring entries by a visit. A device that has no post to show signs a claim on slot 0 of period 0, which a
 gateway can do too. That costs about 130 bytes a write, and only then.
 
-**Left.** A holder that is making its first copy believes whom it copies from, as does a child that is handed a range.
-A liar that gets two newcomers that way has its three. Nor can anything tell an earlier release's tombstone, which
-never met its post, from a finished one: both are the same bytes on every holder
-(`TestKnownBugThreeHoldersFinishedTombstoneEndsADelete`). Either needs a post that shows and is missing from its
-author's shard, which takes an earlier release or a loss.
+A holder that is making its first copy believes whom it copies from, as does a child that is handed a range. A liar that
+gets two newcomers that way has its three, and an earlier release left the same bytes. So where the post has a recall,
+the mark [now needs the author's note, or a pass of the ring](../bugs/purges/finished-mark-by-hearsay.md).
 
 ## What it costs
 

@@ -69,7 +69,8 @@ var holdNotes = map[api.Hold]string{
 		"If you still mean it, run 'murmur confirm ID'. If not, cancel it.",
 	api.ByPurge: "Held: this identity's posts were deleted, or may have been, and this one may be from before that.\n" +
 		"To publish it, run 'murmur confirm ID'. To drop it, cancel it.",
-	api.ByFlag: "Held until enough replicas can tell whether this identity's posts were deleted meanwhile.\n" +
+	api.ByFlag: "Held until enough replicas can tell whether this identity's posts were deleted meanwhile, " +
+		"or its profile changed.\n" +
 		"To publish it now, run 'murmur confirm ID'.",
 	api.ByProfile: "Held: another device has changed the same field, or removed the profile.\n" +
 		"To make this change on top of that, run 'murmur confirm ID'. To drop it, cancel it.",

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/long"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/lab/world"
@@ -42,11 +41,12 @@ func TestOldCutoffsDoNotStopAnAppsPurge(t *testing.T) {
 	})
 }
 
-// A gateway has 20 s to prepare a write, and each try reads all cutoffs anew.
-func TestKnownBugOldCutoffsStopAnAppsPurgeOnAGatewayWithAThinLink(t *testing.T) {
+// A gateway has 20 s to prepare a write, in which no page with all of the cutoffs arrives.
+func TestOldCutoffsDoNotStopAnAppsPurgeOnAGatewayWithAThinLink(t *testing.T) {
 	long.Test(t)
 	world.InWorld(t, 7, 10000, func(t *testing.T, w *world.World) {
-		err := purgeAfter(w, 150, thin(64_000))
-		knownbug.Always(t, func() error { return err })
+		if err := purgeAfter(w, 150, thin(64_000)); err != nil {
+			t.Error(err)
+		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/network"
@@ -59,11 +60,15 @@ func (a *Account) Prepare(ctx context.Context, write api.Write) (prepared api.Pr
 			prepared.Base = new(known.Foreseen().Version())
 		}
 	}
-	record, err := a.compose(ctx, a.delegates.composer(delegate.For), write, known)
+	purges := a.purgesOver(ctx, key, write.Post)
+	record, err := a.compose(ctx, a.delegates.composer(delegate.For), write, known, purges)
 	if err != nil {
 		return prepared, Explained(err)
 	}
 	prepared.Messages = [][]byte{record.Signed(delegate.Network)}
+	if last := purges.last; last != nil {
+		prepared.Purge = &api.SignedVersion{Signed: last.Signed(delegate.Network), Signature: last.Signature()}
+	}
 	if record.IsEdit() {
 		prepared.Messages = append(prepared.Messages, record.Retraction().Signed(delegate.Network))
 	}
@@ -82,35 +87,46 @@ func (a *Account) Prepare(ctx context.Context, write api.Write) (prepared api.Pr
 
 var errTimeUnheard = api.Errorf(api.ErrUnavailable, "the peer has not heard the network's time yet; try again")
 
-func (a *Account) compose(ctx context.Context, author posting.Signer, write api.Write, known versions) (*posting.Record, error) {
+func checkWrite(write api.Write) error {
 	unnamed := func(as string) bool { return as == "" || as == api.DefaultIdentity }
-	switch post, remove, profile := write.Post != nil, write.Delete != "", write.Profile != nil; {
-	case write.Purge != nil && (post || remove || profile):
-	case write.Edit != nil && (post || remove || profile || write.Purge != nil):
+	post, purge, profile := write.Post, write.Purge, write.Profile
+	kinds := []bool{post != nil, write.Edit != nil, write.Delete != "", purge != nil, profile != nil}
+	isOne := len(slices.DeleteFunc(kinds, func(is bool) bool { return !is })) == 1
+	switch {
+	case !isOne, post != nil && !unnamed(post.As), profile != nil && !unnamed(profile.As):
+		return api.Errorf(api.ErrInvalid,
+			"a write with a key of its own is one post, edit, delete, purge or profile, and names no local identity")
+	case purge != nil && (purge.Import != "" || !purge.All || purge.Leave || !unnamed(purge.As)):
+		return api.Errorf(api.ErrInvalid, "with a key of your own, only all of its posts can be deleted at once")
+	case post != nil && (post.Import+post.Again != "" || len(post.Replaces) > 0 || heedsDeletes(*post)):
+		return api.Errorf(api.ErrInvalid, "only the posts of a local identity can belong to an import")
+	}
+	return nil
+}
+
+func (a *Account) compose(
+	ctx context.Context, author posting.Signer, write api.Write, known versions, purges knownPurges,
+) (*posting.Record, error) {
+	switch err := checkWrite(write); {
+	case err != nil:
+		return nil, err
+	case write.Post != nil:
+		return a.composeAppsPost(ctx, author, *write.Post, purges)
 	case write.Edit != nil:
 		return a.composeAppsEdit(ctx, author, *write.Edit)
-	case write.Purge != nil && (write.Purge.Import != "" || !write.Purge.All || write.Purge.Leave || !unnamed(write.Purge.As)):
-		return nil, api.Errorf(api.ErrInvalid, "with a key of your own, only all of its posts can be deleted at once")
-	case (write.Purge != nil || profile) && !a.clock.Confirmed(): // neither could be dated anew
-		return nil, errTimeUnheard
-	case write.Purge != nil:
-		return a.composeCutoff(ctx, author, *write.Purge)
-	case post && (write.Post.Import+write.Post.Again != "" || len(write.Post.Replaces) > 0 || heedsDeletes(*write.Post)):
-		return nil, api.Errorf(api.ErrInvalid, "only the posts of a local identity can belong to an import")
-	case post && !remove && !profile && unnamed(write.Post.As):
-		return a.composeAppsPost(ctx, author, *write.Post)
-	case remove && !post && !profile:
+	case write.Delete != "":
 		id, err := parseID(write.Delete)
 		if err != nil {
 			return nil, err
 		}
 		return a.publisher.Tombstone(ctx, author, id)
-	case profile && !post && !remove && unnamed(write.Profile.As):
-		update, err := a.composeProfile(author, *write.Profile, known)
-		return update.Profile, err
+	case !a.clock.Confirmed(): // neither a purge nor a profile could be dated anew
+		return nil, errTimeUnheard
+	case write.Purge != nil:
+		return a.composeCutoff(ctx, author, *write.Purge)
 	}
-	return nil, api.Errorf(api.ErrInvalid,
-		"a write with a key of its own is one post, edit, delete, purge or profile, and names no local identity")
+	update, err := a.composeProfile(author, *write.Profile, known)
+	return update.Profile, err
 }
 
 func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome, error) {
@@ -152,16 +168,32 @@ func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome,
 	return outcome, nil
 }
 
-// composeAppsPost first reads the purges that a dated post may meet, since the peer could not sign it anew then.
-func (a *Account) composeAppsPost(ctx context.Context, app posting.Signer, d api.Draft) (*posting.Record, error) {
-	if d.Time.IsZero() {
-		return a.composePost(ctx, app, d, 0)
+// knownPurges are those that cover a draft's date. last has the highest epoch, and mayLack says that there may be more.
+type knownPurges struct {
+	last    *posting.Record
+	mayLack bool
+}
+
+// purgesOver reads those that a dated draft may meet, since the peer could not sign an app's post anew then.
+func (a *Account) purgesOver(ctx context.Context, author posting.Key, d *api.Draft) knownPurges {
+	if d == nil || d.Time.IsZero() {
+		return knownPurges{}
 	}
-	within, cancel := context.WithTimeout(ctx, purgePatience/2+a.reader.LinkGrace())
+	ctx, cancel := context.WithTimeout(ctx, purgePatience/2+a.reader.LinkGrace())
 	defer cancel()
-	epoch, purges := a.reader.EpochOver(within, app.Key(), posting.OrderAt(d.Time)) // or else it is held if it meets one
+	last, completeness := a.reader.PurgeOver(ctx, author, posting.OrderAt(d.Time)) // or else it is held if it meets one
+	return knownPurges{last, !completeness.IsWhole()}
+}
+
+func (a *Account) composeAppsPost(
+	ctx context.Context, app posting.Signer, d api.Draft, purges knownPurges,
+) (*posting.Record, error) {
+	var epoch uint16
+	if purges.last != nil {
+		epoch = purges.last.ID.PurgeEpoch()
+	}
 	post, err := a.composePost(ctx, app, d, epoch)
-	if err == nil && !purges.IsWhole() { // only the app could sign a leap
+	if err == nil && purges.mayLack { // only the app could sign a leap
 		return app.Exempt(post)
 	}
 	return post, err

@@ -176,7 +176,7 @@ func (a *Account) signInChange(ctx context.Context, c *listChange, write api.Wri
 		return api.Outcome{}, err
 	}
 	defer release()
-	record, err := a.compose(ctx, author, write, versions{})
+	record, err := a.compose(ctx, author, write, versions{}, a.purgesOver(ctx, author.Key(), write.Post))
 	if err != nil {
 		return api.Outcome{}, err
 	}

@@ -18,7 +18,7 @@ var errPurgeUnheard = api.Errorf(api.ErrUnavailable,
 
 func (a *Account) composeCutoff(ctx context.Context, app posting.Signer, request api.Purge) (*posting.Record, error) {
 	for pause := time.Duration(0); pause < purgePatience/2 && async.Sleep(ctx, pause); pause = 2*pause + surveyPause {
-		if epoch, purges := a.reader.EpochOver(ctx, app.Key(), 0); !purges.Waits() && a.clock.Confirmed() {
+		if epoch, purges := a.reader.LastEpoch(ctx, app.Key()); !purges.Waits() && a.clock.Confirmed() {
 			// It is signed before any post is listed, so it must cover the epochs of whatever purges are lost.
 			epoch = min(max(epoch, posting.LeapEpoch(purges.Gap().Until))+1, posting.MaxEpoch)
 			order := purgeOrder{Author: app.Key(), Limit: limitOf(request)}

@@ -160,7 +160,7 @@ func (a *Account) loadPurges() error {
 			// An earlier release kept orders with names that no import can have, and with no signer.
 			_, signs := a.keyring.byKey(order.Author)
 			if (signs || order.isApps()) && order.isPending() && api.CheckImportName(order.Import) == nil {
-				a.purges.set(order.id(), a.newPurge(tx, order.resumed()))
+				a.purges.set(order.id(), a.newPurge(tx, order.resumed()).resumeCount(tx))
 			}
 		}
 		return err

@@ -253,7 +253,7 @@ func (r *purgeRun) deleteBy(ctx context.Context, implied bool, ids []posting.ID)
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
-			state, err := r.account.publisher.DeleteInBulk(ctx, tombstone)
+			state, err := r.account.publisher.DeleteInBulk(ctx, tombstone, r.noteCounted(id))
 			if err != nil && !errors.Is(err, api.ErrNotFound) { // which is a post that was stopped before it left
 				return err
 			}

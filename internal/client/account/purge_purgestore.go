@@ -17,6 +17,9 @@ func orderKey(id string) []byte { return []byte(metakey.PurgePrefix + id) }
 // put also keeps the order's cutoff from holding the posts that this peer takes from now on.
 func (o purgeOrder) put(w store.Writer) error {
 	err := store.PutCBOR(w, store.Meta, orderKey(o.id()), o)
+	if err == nil && o.isOver() {
+		err = o.forgetCount(w)
+	}
 	if err == nil && o.Begun && o.Import == "" && o.Until < o.Limit {
 		err = publish.NoteHeard(w, o.Author, o.Until)
 	}
@@ -60,7 +63,7 @@ func forgetPurgesOf(w store.Writer, author posting.Key) error {
 	orders, err := ordersIn(w)
 	for _, order := range orders {
 		if err == nil && order.Author == author {
-			err = w.Delete(store.Meta, orderKey(order.id()))
+			err = cmp.Or(order.forgetCount(w), w.Delete(store.Meta, orderKey(order.id())))
 		}
 	}
 	return err

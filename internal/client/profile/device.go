@@ -136,8 +136,8 @@ type Plan struct {
 }
 
 // Plan applies an unsent edit to the public profile, with the waiting ones before it that need no question.
-// It reports false if the edit must be held.
-func (d Device) Plan(e Edit) (_ Plan, ok bool) {
+// It reports false if the edit must be held. made is the edit's date in milliseconds, if Accept was not told it.
+func (d Device) Plan(e Edit, made uint64) (_ Plan, ok bool) {
 	if e = d.Sent.Left(e); e.IsEmpty() || d.conflicts(e) {
 		return Plan{Edit: e}, e.IsEmpty()
 	}
@@ -150,7 +150,7 @@ func (d Device) Plan(e Edit) (_ Plan, ok bool) {
 			}
 		}
 	}
-	fields := e.over(d.Public, max(e.ID, d.Public.Version()+1)).Shown()
+	fields := e.over(d.Public, max(e.ID, made, d.Public.Version()+1)).Shown()
 	return Plan{e, fields}, !own.needsUsername(fields)
 }
 

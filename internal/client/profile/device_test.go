@@ -87,7 +87,7 @@ func (s *story) advance(d *device, e *Pending) (ended bool) {
 		return e.IsEmpty()
 	}
 	d.Public = d.Public.Merge(s.network)
-	plan, ok := d.Plan(e.Edit)
+	plan, ok := d.Plan(e.Edit, 0)
 	if d.isApp {
 		plan, ok = d.PlanSigned(e.Edit, d.signed[e.ID])
 	}

@@ -85,8 +85,11 @@ func (p *Publisher) CancelUnsentOf(author posting.Key, which func(posting.ID) bo
 
 // DeleteInBulk is Delete for a caller that bounds its own writes. It returns Pending
 // only once the delete waits for the rate or for its post, which may take for ever.
-func (p *Publisher) DeleteInBulk(ctx context.Context, tombstone *posting.Record) (api.State, error) {
-	j, err := p.startDelete(tombstone, Origin{unbounded: true})
+// alongside, if set, is written as the delete enters the outbox.
+func (p *Publisher) DeleteInBulk(
+	ctx context.Context, tombstone *posting.Record, alongside func(store.Writer) error,
+) (api.State, error) {
+	j, err := p.startDelete(tombstone, Origin{unbounded: true}, alongside)
 	for err == nil {
 		var state api.State
 		if state, err = j.await(ctx); state == api.Saved || j.waitsFor() != api.ForNetwork || j.ctx.Err() != nil {

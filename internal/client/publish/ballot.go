@@ -201,6 +201,10 @@ func says(verdicts ...wire.Verdict) func(ruling) bool {
 // saysFinished is one replica's word, which nothing proves. So it takes a quorum of the author's shard.
 func saysFinished(a ruling) bool { return a.Body.Verdict == wire.SignedFree && a.Body.Finished }
 
+func saysUnattested(a ruling) bool { return a.Body.Verdict == wire.SignedFree && a.Body.Unattested }
+
+func vouchesForFinish(a ruling) bool { return saysFinished(a) && !saysUnattested(a) }
+
 // mayProveFinished reports whether further rulings could save a delete that has not been shown its post.
 func (r ruled) mayProveFinished(answers []ruling) bool {
 	return r.admission != nil && !r.finished && len(r.met) == 0 && slices.ContainsFunc(answers, saysFinished)
@@ -232,7 +236,11 @@ func decide(answers []ruling, record *posting.Record, period uint64, claim *post
 				admission.Signatures = append(admission.Signatures, a.Body.Signature)
 			}
 			r.admission, r.recalled, r.signedBy = admission, verdict == wire.Recalled, signers[0].Set
-			r.finished = claim == nil && len(quorum.Agreeing(answers, saysFinished)) >= ring.Quorum
+			most := func(say func(ruling) bool) bool {
+				return claim == nil && len(quorum.Agreeing(answers, say)) >= ring.Quorum
+			}
+			r.finished, r.unattested = most(vouchesForFinish), r.recalled || most(saysUnattested)
+			r.seemsFinished = most(saysFinished)
 			return r, true
 		}
 	}

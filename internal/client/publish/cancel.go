@@ -36,7 +36,7 @@ func (j *job) cancel(ctx context.Context) (api.State, error) {
 	case posting.Original:
 		return j.cancelPost(ctx)
 	case posting.Edit:
-		if isLost { // it stands for its whole post
+		if isLost && j.first.Sent { // it was saved, and stands for its whole post
 			return j.cancelPost(ctx)
 		}
 		return "", j.cancelEdit()

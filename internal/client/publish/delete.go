@@ -35,7 +35,7 @@ func (p *Publisher) isSurelyNoPost(ctx context.Context, tombstone *posting.Recor
 }
 
 func (p *Publisher) delete(ctx context.Context, tombstone *posting.Record, origin Origin) (api.State, error) {
-	j, err := p.startDelete(tombstone, origin)
+	j, err := p.startDelete(tombstone, origin, nil)
 	if err != nil {
 		return "", err
 	}
@@ -48,16 +48,21 @@ func (p *Publisher) delete(ctx context.Context, tombstone *posting.Record, origi
 }
 
 // startDelete returns the job of a tombstone. A receipt spares it no work, since the network may have lost it.
-func (p *Publisher) startDelete(tombstone *posting.Record, origin Origin) (*job, error) {
+func (p *Publisher) startDelete(
+	tombstone *posting.Record, origin Origin, alongside func(store.Writer) error,
+) (*job, error) {
 	id := tombstone.ID
 	t := task{Record: tombstone.Raw, ByCancel: origin.byCancel, Sent: origin.Adopted}
 	t.Asked = origin == Origin{}
-	var replacePost func(store.Writer) error
+	withTask := alongside
 	p.halt(id)
 	if versions := p.versionsInOutbox(id); len(versions) > 0 {
 		t.replace(versions)
 		// The tombstone takes their place in one step, so that a crash leaves one or the other.
-		replacePost = func(w store.Writer) (err error) {
+		withTask = func(w store.Writer) (err error) {
+			if alongside != nil {
+				err = alongside(w)
+			}
 			for _, version := range versions {
 				err = cmp.Or(err, w.Delete(store.Outbox, version.Key))
 			}
@@ -70,7 +75,7 @@ func (p *Publisher) startDelete(tombstone *posting.Record, origin Origin) (*job,
 	} else {
 		t.Homes = kept.homes()
 	}
-	j, err := p.submit(t, tombstone, origin, replacePost)
+	j, err := p.submit(t, tombstone, origin, withTask)
 	if err == nil {
 		err = j.confirm()
 	}

@@ -183,6 +183,9 @@ func (j *job) holdIfContested(r report) report {
 		if !told {
 			return report{err: errAgain}
 		}
+		if found == nil && j.mayBeOutdated() {
+			return j.holdIfVanished(r)
+		}
 		if isNews || found != nil && found.Supersedes(j.record) { // an admission misses what the author's shard has lost
 			r = j.yieldToTrace(r, found)
 		}

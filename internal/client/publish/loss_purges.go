@@ -77,7 +77,7 @@ func (j *job) exemptIfExposed() error {
 // wasPublished looks under a post's words, for when its author's shard may have lost it. ifUnknown is the answer if
 // all of those have a loss too. A leap then takes it for published, or their holders' return could double it.
 func (p *Publisher) wasPublished(ctx context.Context, post *posting.Record, ifUnknown bool) (was bool, err error) {
-	if p.SavedPost(post.ID) != nil {
+	if p.SavedPost(post.ID) != nil || p.Undelivered(post.ID) != nil { // whose delete is pending here
 		return true, nil
 	}
 	trace, isNew, err := p.sureTraceOf(ctx, post)

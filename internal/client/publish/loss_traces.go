@@ -81,6 +81,29 @@ func (j *job) networksVersion() (found *posting.Record, isNews, told bool) {
 	return posting.Merge(found, trace), isNews, told && (!isHidden || !completeness.Waits())
 }
 
+// holdIfVanished is for an edit whose post its author's shard lacks. If its words do too, a delete may be lost with it.
+func (j *job) holdIfVanished(r report) report {
+	author, id := j.record.Author, j.record.ID
+	if j.soughtEdit || j.caution.Load().Insists {
+		return r
+	}
+	_, completeness := j.Locate(j.ctx, shard.Author(author, shard.Posts), id)
+	if completeness.IsWhole() {
+		return r
+	}
+	if trace, _, err := j.sureTraceOf(j.ctx, j.beforeOwnEdits(j.newestFormer(nil))); trace != nil {
+		return r
+	} else if err != nil || completeness.Waits() {
+		return report{err: errAgain}
+	}
+	strays, err := j.seek(j.ctx, wire.Seek{Author: author, Low: id, High: id})
+	strays = slices.DeleteFunc(strays, (*posting.Record).IsRetraction)
+	if j.soughtEdit = err == nil && len(strays) > 0; err == nil && len(strays) == 0 {
+		err = j.changeCaution(func(c caution) caution { c.Lost = true; return c })
+	}
+	return report{err: cmp.Or(err, errAgain), met: strays}
+}
+
 // beforeOwnEdits returns the version from which this device's pending edits lead to one. They have left no trace yet.
 func (j *job) beforeOwnEdits(version *posting.Record) *posting.Record {
 	for version != nil {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/client/meter"
 	"github.com/murmur-search/murmur/internal/data/posting"
@@ -42,12 +44,12 @@ func (p *Publisher) strayVersions(
 	return p.seek(ctx, wire.Seek{Author: author, Low: id, High: id})
 }
 
-// withStrays adds those to what has come of the admission of a member's delete or removal.
+// withStrays adds those to what has come of the admission of a member's delete or profile.
 func (j *job) withStrays(r report) report {
 	subject, content := j.subject, shard.Posts
-	deletes := subject.IsDelete() && !subject.ID.IsCutoff() && (j.knowsTerms() || !r.finished)
+	deletes := subject.IsDelete() && !subject.ID.IsCutoff() && (j.knowsTerms() || !r.seemsFinished)
 	switch {
-	case j.sought || j.isDuty() || !deletes && !subject.IsRemoval():
+	case j.sought || j.isDuty() || !deletes && subject.Kind != posting.Profile:
 		return r
 	case !deletes:
 		content = shard.People
@@ -65,7 +67,12 @@ func (j *job) withStrays(r report) report {
 	if completeness.Waits() {
 		return report{err: errAgain}
 	}
-	if j.sought = completeness.IsWhole(); j.sought {
+	// A profile from after the gap has looked for those before it. A removal must miss none.
+	var since time.Time
+	if !deletes && !subject.IsRemoval() {
+		since = time.UnixMilli(int64(held.Fields().Version()))
+	}
+	if j.sought = completeness.IsWholeFrom(since); j.sought {
 		return r
 	}
 	return j.seekVersions(r, j.newestFormer(held))
@@ -124,7 +131,9 @@ func (p *Publisher) findOwn(ctx context.Context, author posting.Key, id posting.
 	if !completeness.HasLoss() || found != nil && found.IsDelete() {
 		return found, !completeness.Waits()
 	}
-	if raw, _ := p.found.Peek(id); raw != nil {
+	// A post that was cancelled here is kept there too, for its delete, and has shown nowhere.
+	receipt, _ := p.kept(id)
+	if raw, _ := p.found.Peek(id); raw != nil && receipt.State != api.Cancelled {
 		shown, _ := posting.Parse(raw) // it was verified
 		found = posting.Merge(found, shown)
 	}

@@ -70,11 +70,35 @@ func (j *job) awaitLaterEdit() bool {
 }
 
 // planEdit reports false if the job's edit must be held.
-func (j *job) planEdit(d profile.Device) (profile.Plan, bool) {
+func (j *job) planEdit(d profile.Device, made uint64) (profile.Plan, bool) {
 	if _, signs := j.secretOf(j.record.Author); signs {
-		return d.Plan(j.edit())
+		return d.Plan(j.edit(), made)
 	}
 	return d.PlanSigned(j.edit(), j.subject.Fields())
+}
+
+// dateProfileEdit returns the date of an edit that was made without the network's time, or 0 if it needs none. Only by
+// that does it beat an earlier version which its author's shard lacks. With no date, it waits until that is whole.
+func (j *job) dateProfileEdit() (milliseconds uint64, err error) {
+	author, c := j.record.Author, j.caution.Load()
+	if _, signs := j.secretOf(author); !signs || !j.Offline {
+		return 0, nil
+	} else if !j.Clock.Confirmed() {
+		return 0, errAgain
+	}
+	made, known := j.dateOf(j.Taken)
+	if !known {
+		_, completeness := j.Locate(j.ctx, shard.Author(author, shard.People), posting.ID(author))
+		isConfirmed := c.Insists || c.Follows != profile.Marks{}
+		j.flagged.Store(completeness.IsAnswered() && !completeness.IsWhole() && !isConfirmed)
+		if completeness.IsWhole() {
+			return 0, nil
+		} else if !isConfirmed {
+			return 0, errAgain
+		}
+		made = j.Verifier.Now()
+	}
+	return uint64(max(made.UnixMilli(), 0)), nil
 }
 
 func (j *job) planOn(current *posting.Record) error {
@@ -86,7 +110,11 @@ func (j *job) planOn(current *posting.Record) error {
 	for _, version := range public {
 		newest = posting.Merge(newest, version)
 	}
-	plan, ok := j.planEdit(d)
+	made, err := j.dateProfileEdit()
+	if err != nil {
+		return err
+	}
+	plan, ok := j.planEdit(d, made)
 	if !ok {
 		if !plan.Edit.Lost(d.ForeseenWith(plan.Edit)).IsEmpty() {
 			j.refuse(profile.ErrNoUsername)
@@ -212,7 +240,7 @@ func (j *job) lookForEdit() (final bool) {
 	left := d.Sent.Left(j.edit())
 	// If the disk fails, the next look tries again.
 	if err != nil || !j.Caution.Copied {
-		_, goes := j.planEdit(d)
+		_, goes := j.planEdit(d, 0)
 		goes = goes && !d.StaysHeld(j.edit())
 		return err == nil && (!goes || j.changeCaution(func(c caution) caution { return c.overtakenBy(0) }) == nil)
 	}

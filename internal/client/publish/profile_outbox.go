@@ -34,6 +34,7 @@ type Update struct {
 // Profile publishes an update. It calls decided once that is kept or refused, and the next can build on it.
 func (p *Publisher) Profile(ctx context.Context, u Update, decided func()) (api.ProfileReceipt, error) {
 	t, origin := task{Record: u.Profile.Raw, Edit: &u.Edit, Sent: u.Edit.IsEmpty()}, Origin{New: !u.ByApp}
+	t.Taken = p.thisMoment()
 	for i, old := range u.Former {
 		if !old.SameNames(u.Profile) && !slices.ContainsFunc(u.Former[:i], old.SameNames) {
 			t.Former = append(t.Former, old.Raw)

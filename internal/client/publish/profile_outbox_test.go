@@ -35,7 +35,7 @@ func TestAnEarlierReleasesPendingEditSetsOnlyItsOwnFields(t *testing.T) {
 		}
 		for _, version := range []uint64{c.heldFrom - 1, c.heldFrom} {
 			d := profile.Device{Public: must(alice.Profile(version, "heron", "Grey", "nests")).Fields()}
-			plan, goes := d.Plan(stored.edit())
+			plan, goes := d.Plan(stored.edit(), 0)
 			if goes != (version < c.heldFrom) || goes && plan.Fields[posting.DisplayNameField].Value != "Grey" {
 				t.Errorf("%s: over version %d, goes is %v, with %+v", name, version, goes, plan.Fields)
 			}

@@ -78,7 +78,7 @@ func (j *job) confirm() error {
 		if j.record.Kind == posting.Profile {
 			c.Follows = seen
 		}
-		return c.confirmed(heard, hold == api.ByFlag)
+		return c.confirmed(heard, hold == api.ByFlag || hold == api.ByLoss && !j.first.Sent)
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
-	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/proto/quorum"
 	"github.com/murmur-search/murmur/internal/proto/wire"
@@ -100,24 +99,6 @@ func (j *job) isBackdated() bool {
 	return time.UnixMicro(j.Accepted).Sub(j.record.ID.Time()) > FutureSlack
 }
 
-// yieldToTwin is for a post that may go out as it is, in spite of an announcement. Another device may have published
-// the same draft in that one's epoch.
-func (j *job) yieldToTwin(begun posting.ID) {
-	post := j.record
-	signer, signs := j.secretOf(post.Author)
-	if j.hasNoTwin = !signs; !signs {
-		return
-	}
-	twin, err := signer.Like(post).InEpoch(begun.PurgeEpoch()).Post(post.ID.Time(), post.Text)
-	if err != nil {
-		return
-	}
-	found, sure := j.Find(j.ctx, shard.Author(post.Author, shard.Posts), twin.ID)
-	if j.hasNoTwin = found == nil && sure; found != nil {
-		_ = j.unlessDropped(j.repost) // or else the next attempt comes here again
-	}
-}
-
 // meetCutoff takes in one that stands against the job's post. The next attempt passes it, or waits for the member.
 func (j *job) meetCutoff(cutoff *posting.Record) {
 	j.Hear(cutoff)
@@ -144,8 +125,8 @@ func (j *job) meetCutoff(cutoff *posting.Record) {
 	if inRequest && purges && j.unlessDropped(func() error { return j.endIfUntold(cutoff.ID) }) != nil {
 		return
 	}
-	if _, signs := j.secretOf(j.record.Author); signs && cutoff.ID.IsLeap() && j.followsLoss { // its ID has been given out
-		j.yieldToTwin(cutoff.ID)
+	if _, signs := j.secretOf(j.record.Author); signs && cutoff.ID.IsLeap() && j.followsLoss {
+		j.yieldToTwin(cutoff.ID) // since its ID has been given out
 		return
 	}
 	cameFirst := !purges && (inRequest || j.Adopted || j.wasOnlineAfter(cutoff.ID)) // an adopted post is public already

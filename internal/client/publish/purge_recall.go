@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 )
@@ -34,6 +35,35 @@ func (j *job) noteRecalled() (err error) {
 func (j *job) noteWaitForPost(r report) {
 	waits := r.recalled || errors.Is(r.err, errInDoubt) || lacked(r.err) && j.awaitsPost.Load()
 	j.awaitsPost.Store(waits && j.subject.Kind == posting.Tombstone && !j.knowsTerms())
+}
+
+// withProofOfEnd is for a delete whose post nobody can show. A recall says that the author's shard has not always known
+// that post, so its holders' mark may be hearsay. And a post that an earlier release cancelled here will never come.
+// Either delete ends once the ring has been asked for the post.
+func (j *job) withProofOfEnd(r report) report {
+	if r.err != nil || r.finished || !r.seemsFinished && !r.recalled || j.isDuty() || j.knowsTerms() || len(r.met) > 0 {
+		return r
+	}
+	receipt, _ := j.kept(j.subject.ID)
+	post, seen := j.found.Peek(j.subject.ID)
+	switch {
+	case r.seemsFinished && (receipt.State == api.Deleted || seen && post == nil): // this peer has seen it through
+		r.finished = true
+	case r.seemsFinished || receipt.State == api.Cancelled:
+		r = j.seekVersions(r, nil)
+		r.finished = r.err == nil
+	}
+	return r
+}
+
+// attest spares the author's other devices that search. An app's peer cannot sign for it.
+func (j *job) attest() error {
+	signer, signs := j.secretOf(j.record.Author)
+	if !signs {
+		return nil
+	}
+	note, _ := signer.Tombstone(posting.ClearedID(j.record.Author, j.record.ID)) // which is the author's
+	return j.SaveCutoff(j.ctx, note)
 }
 
 // restUntilPost lies between two looks for a post, which may stay on another device for ever.

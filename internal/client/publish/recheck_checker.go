@@ -13,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/client/recheck"
 	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/store"
 )
 
@@ -120,16 +121,28 @@ func (k *checker) attend(ctx context.Context, c *check, record *posting.Record) 
 		outcome = p.mend(ctx, c, record, findings)
 	}
 	now := p.Verifier.Now()
-	more = c.Plan.Note(findings, c.ageAt(now)) || p.looksForGood(record) && c.Plan.Prolong(c.ageAt(now))
+	more = c.Plan.Note(findings, c.ageAt(now)) || p.prolong(c, record, c.ageAt(now))
 	if outcome == needsSlot {
 		c.Plan.Due = c.ageAt(p.slotsLapseAt(time.UnixMicro(c.Saved).Add(c.Plan.Due)))
 	}
 	return more && outcome != superseded
 }
 
-// looksForGood reports whether a record's check outlasts its first day. That of a delete would keep what the post
-// said, and those of apps would fill a gateway's disk.
-func (p *Publisher) looksForGood(record *posting.Record) bool {
+// prolong lets a member's check outlast its first day. Those of apps would fill a gateway's disk. That of a delete
+// keeps only the author's shard, since the other sites tell what was deleted.
+func (p *Publisher) prolong(c *check, record *posting.Record, age time.Duration) (more bool) {
+	_, ours := p.secretOf(record.Author)
+	if !ours || record.Action() == posting.Cutoff {
+		return false
+	}
+	if !p.isOwnWriting(record) {
+		c.Plan.Narrow(func(s recheck.Site) bool { return (&shard.Entry{Shard: s.Shard, Record: record}).IsAtAuthor() })
+	}
+	return c.Plan.Prolong(age)
+}
+
+// isOwnWriting reports whether a record is a member's post or profile.
+func (p *Publisher) isOwnWriting(record *posting.Record) bool {
 	_, ours := p.secretOf(record.Author)
 	return ours && (record.Kind == posting.Post || record.Kind == posting.Profile && !record.IsRemoval())
 }

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,8 +41,17 @@ func (p *Publisher) mend(ctx context.Context, c *check, record *posting.Record, 
 	found = maps.Clone(found)
 	maps.DeleteFunc(found, func(i int, f recheck.Finding) bool { return f == recheck.Held && c.Plan.IsCard(i) })
 	asked := j.ask(record, p.period(), nil)
-	if asked.superseded() || lacked(asked.err) && p.isDeletedAt(ctx, c.Plan.Sites, record) {
-		return p.catchUp(ctx, record, asked.cutoff, slices.Contains(slices.Collect(maps.Values(found)), recheck.Held))
+	mayShow := slices.Contains(slices.Collect(maps.Values(found)), recheck.Held)
+	if asked.superseded() {
+		return p.catchUp(ctx, record, asked.cutoff, mayShow)
+	}
+	// The author's shard may have lost a delete, or gone back to the post.
+	mayKnow := func(site int) bool { return lacked(asked.err) || found[site] == recheck.Lacking }
+	switch later := p.laterAt(ctx, c.Plan.Sites, mayKnow, record); {
+	case later != nil && later.IsDelete() && (mayShow || asked.admission != nil):
+		return p.deleteAgain(ctx, later)
+	case later != nil:
+		return p.catchUp(ctx, record, nil, mayShow)
 	}
 	lacking := recheck.ToMend(found, j.deletableElsewhere())
 	if len(lacking) == 0 && errors.Is(asked.err, errNoSuchPost) && c.Plan.IsLost(found) && j.askAboutLoss() {
@@ -70,24 +79,29 @@ func (p *Publisher) mend(ctx context.Context, c *check, record *posting.Record, 
 	return unmended
 }
 
-// isDeletedAt reports whether any of a post's terms has its tombstone. A copy of this folder may have made one.
-func (p *Publisher) isDeletedAt(ctx context.Context, sites []recheck.Site, record *posting.Record) bool {
-	if record.Kind != posting.Post {
-		return false
-	}
-	var deleted atomic.Bool
+// laterAt returns the latest version that some of a post's sites have in its place, or nil.
+func (p *Publisher) laterAt(
+	ctx context.Context, sites []recheck.Site, mayKnow func(site int) bool, post *posting.Record,
+) (later *posting.Record) {
+	var mu sync.Mutex
 	var reads errgroup.Group
 	reads.SetLimit(maxLooks)
-	for _, site := range sites {
+	for i, site := range sites {
+		if post.Kind != posting.Post || !mayKnow(i) {
+			continue
+		}
 		reads.Go(func() error {
-			if found, _ := p.Find(ctx, shard.Shard{Home: site.Shard.Home}, record.ID); found != nil && found.Supersedes(record) {
-				deleted.Store(true)
+			found, _ := p.Find(ctx, shard.Shard{Home: site.Shard.Home}, post.ID)
+			mu.Lock()
+			defer mu.Unlock()
+			if found != nil && found.Supersedes(post) {
+				later = posting.Merge(later, found)
 			}
 			return nil
 		})
 	}
 	_ = reads.Wait() // none fails
-	return deleted.Load()
+	return later
 }
 
 // writeAgain makes one try from a site's home, which may no longer lead there, and notes where the record has gone.

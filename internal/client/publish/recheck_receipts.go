@@ -17,6 +17,9 @@ func (p *Publisher) catchUp(ctx context.Context, record, cutoff *posting.Record,
 		return superseded
 	}
 	later, sure := p.Find(ctx, shard.Author(record.Author, shard.Posts), record.ID)
+	if later != nil && later.IsDelete() && !later.IsUnfinished() && mayShow {
+		return p.deleteAgain(ctx, later)
+	}
 	if later == nil && cutoff != nil {
 		later = cutoff.TombstoneFor(record.ID)
 	}
@@ -36,6 +39,14 @@ func (p *Publisher) catchUp(ctx context.Context, record, cutoff *posting.Record,
 			return unmended
 		}
 	case posting.Original, posting.Retraction, posting.Cutoff:
+	}
+	return superseded
+}
+
+// deleteAgain takes a delete that some shards have lost to all of its post's. That write has a check of its own.
+func (p *Publisher) deleteAgain(ctx context.Context, tombstone *posting.Record) mending {
+	if _, err := p.Adopt(ctx, tombstone); err != nil {
+		return unmended
 	}
 	return superseded
 }

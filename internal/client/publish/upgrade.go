@@ -75,7 +75,7 @@ func (p *Publisher) deletePurged(
 		}
 		tombstone, failure := signer.Tombstone(id)
 		if failure == nil {
-			_, failure = p.DeleteInBulk(ctx, tombstone)
+			_, failure = p.DeleteInBulk(ctx, tombstone, nil)
 		}
 		err = errors.Join(err, failure)
 	}

@@ -12,7 +12,9 @@ import (
 // meanwhile. So a delete that has had to wait looks for such edits before it ends.
 
 // followUp is for the other versions that imports have made of a deleted post.
-func (j *job) followUp() error { return errors.Join(j.deleteLaterEdits(), j.editSuccessor()) }
+func (j *job) followUp() error {
+	return errors.Join(j.deleteLaterEdits(), j.editSuccessor(), j.deleteTwins())
+}
 
 // deleteLaterEdits puts their deletes in the outbox. One that may be another post's edit is held for the member.
 func (j *job) deleteLaterEdits() error {

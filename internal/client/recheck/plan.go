@@ -146,5 +146,13 @@ func (p *Plan) Prolong(age time.Duration) (more bool) {
 	return p.IsLate() && p.Due > age
 }
 
+// Narrow keeps only some of the sites.
+func (p *Plan) Narrow(keeps func(Site) bool) {
+	p.Sites, p.Turn = slices.DeleteFunc(p.Sites, func(s Site) bool { return !keeps(s) }), 0
+	if !slices.ContainsFunc(p.Sites, func(s Site) bool { return !s.Confirmed }) {
+		p.Pause = 0
+	}
+}
+
 // IsLate reports whether the next look is one that Prolong has added.
 func (p *Plan) IsLate() bool { return p.Pause == 0 && p.Due > lastLook }

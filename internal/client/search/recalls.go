@@ -2,7 +2,6 @@ package search
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -14,28 +13,51 @@ import (
 // RecallsBy returns an author's tombstones that came before their posts, and whether those are sure to be all.
 // A caller whose deadline has no room for two tries gets one. Any other waits as long as its link needs.
 func (r *Reader) RecallsBy(ctx context.Context, author posting.Key) (recalls []*posting.Record, whole bool) {
-	recalls, completeness := r.recallsFrom(ctx, author, shard.Top(), func(*posting.Record) bool { return false })
+	recalls, completeness := r.recallsIn(ctx, author, posting.ID{}, shard.Top())
 	return recalls, !completeness.Waits()
 }
 
-// EpochOver returns the highest epoch of an author's purges that cover an order, as far as their shard shows them.
-// They are sorted by their epochs, so it reads only down to that one.
-func (r *Reader) EpochOver(
-	ctx context.Context, author posting.Key, order uint64,
-) (epoch uint16, completeness wire.Completeness) {
-	covers := func(recall *posting.Record) bool { return order < recall.ID.Until() }
-	recalls, completeness := r.recallsFrom(ctx, author, posting.LastAt(posting.MaxEpoch), covers)
-	for _, recall := range recalls {
-		if covers(recall) {
-			epoch = max(epoch, recall.ID.PurgeEpoch())
-		}
-	}
-	return epoch, completeness
+// PurgeOver returns the one with the highest epoch among an author's purges that cover an order, as far as their shard
+// shows them, or nil. An announcement counts as one.
+func (r *Reader) PurgeOver(ctx context.Context, author posting.Key, order uint64) (*posting.Record, wire.Completeness) {
+	return r.highestPurge(ctx, author, order, 0, posting.MaxEpoch)
 }
 
-// recallsFrom reads downwards from an ID, and ends after a page that has a wanted one.
-func (r *Reader) recallsFrom(
-	ctx context.Context, author posting.Key, high posting.ID, isWanted func(*posting.Record) bool,
+// LastEpoch returns the highest of all, and reads few purges. They are sorted by their epochs, which mostly follow each
+// other. So it gallops to near the end of that run, and reads all from there.
+func (r *Reader) LastEpoch(ctx context.Context, author posting.Key) (uint16, wire.Completeness) {
+	var reached uint64
+	for step := uint64(api.DefaultLimit); step >= api.DefaultLimit; {
+		switch purge, completeness := r.highestPurge(ctx, author, 0, reached+step, reached+step); {
+		case completeness.Waits():
+			return 0, completeness
+		case purge != nil:
+			reached, step = reached+step, 2*step
+		default:
+			step /= 2
+		}
+	}
+	last, completeness := r.highestPurge(ctx, author, 0, reached, posting.MaxEpoch)
+	if last == nil {
+		return uint16(reached), completeness
+	}
+	return last.ID.PurgeEpoch(), completeness
+}
+
+func (r *Reader) highestPurge(
+	ctx context.Context, author posting.Key, order, from, to uint64,
+) (purge *posting.Record, _ wire.Completeness) {
+	recalls, completeness := r.recallsIn(ctx, author, posting.FirstAt(from), posting.LastAt(to))
+	for _, recall := range recalls {
+		if order < recall.ID.Until() && (purge == nil || recall.ID.PurgeEpoch() > purge.ID.PurgeEpoch()) {
+			purge = recall
+		}
+	}
+	return purge, completeness
+}
+
+func (r *Reader) recallsIn(
+	ctx context.Context, author posting.Key, low, high posting.ID,
 ) (recalls []*posting.Record, _ wire.Completeness) {
 	end, ends := ctx.Deadline()
 	hurried := ends && time.Until(end) < 2*Deadline+stride{}.shorter().grace()
@@ -43,7 +65,7 @@ func (r *Reader) recallsFrom(
 	// No limit shortens a page of tombstones. So those that a failed try has glimpsed say where the next pages end.
 	var glimpsed []*posting.Record
 	for step := (stride{}); ; {
-		if q.low = (posting.ID{}); len(glimpsed) > q.want {
+		if q.low = low; len(glimpsed) > q.want {
 			q.low = glimpsed[q.want-1].ID
 		}
 		began := time.Now()
@@ -51,8 +73,9 @@ func (r *Reader) recallsFrom(
 		f := findingOf(p, covered, q)
 		met := p.versions(q.low, func(v version) bool { return v.Kind == posting.Tombstone })
 		sawMore := len(met) > len(glimpsed)
-		switch below, more := f.floor.Previous(); {
-		case f.whole() && (hurried || !more), f.sure() && slices.ContainsFunc(from(met, f.floor), isWanted):
+		below, _ := f.floor.Previous()
+		switch more := f.floor.Compare(low) > 0; {
+		case f.whole() && (hurried || !more):
 			return append(recalls, met...), wire.AllBut(covered.gap)
 		case hurried || f.sure() && !more:
 			return append(recalls, met...), wire.Completeness{}

@@ -67,6 +67,9 @@ func NoteID(author Key, name []byte) ID {
 	return cutoffID(author, 1, noteLabel, binary.BigEndian.Uint64(sum[4:]))
 }
 
+// ClearedID returns that of the note which says that the delete of a recalled post has reached its terms.
+func ClearedID(author Key, post ID) ID { return NoteID(author, append([]byte("cleared "), post[:]...)) }
+
 func (id ID) label() string { return string(id[20:25]) }
 
 func (id ID) value() uint64 { return binary.BigEndian.Uint64(id[24:]) << 8 >> 8 }

@@ -129,6 +129,13 @@ func (f *postFields) sum(author Key) Sum {
 	return sum
 }
 
+// IDInEpoch returns the ID that a post's first version has if it is signed in an epoch.
+func (r *Record) IDInEpoch(epoch uint16) ID {
+	f, _ := readPost(r.Raw)
+	f.epoch = epoch
+	return postID(r.ID.Order(), r.Author, f.sum(r.Author))
+}
+
 // Epoch is that of the post with this ID, so that a purge can be applied without the post. It is the exclusive or of
 // the first and the last five bytes of the post's hash, which leaves each of them random for those who use it alone.
 // One post in a billion has an epoch by chance, and only its author's own tombstone is sure to delete that.

@@ -97,6 +97,7 @@ const (
 	RedatedPrefix    = "redated/"
 	LiftedPrefix     = "lifted/"
 	PurgedPrefix     = "purged/"
+	PurgeCountPrefix = "purge-count/"
 	RequestPrefix    = "request/"
 	LastTime         = "last time"
 	FamiliarPrefix   = "familiar/"

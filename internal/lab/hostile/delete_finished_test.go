@@ -7,7 +7,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -54,8 +53,9 @@ func TestRepairDoesNotSpreadAFinishedTombstoneThatUnderThreeHoldersHave(t *testi
 }
 
 // An earlier release leaves it so. So can a liar, once two newcomers have made their first copies from it.
-func TestKnownBugThreeHoldersFinishedTombstoneEndsADelete(t *testing.T) {
+func TestThreeHoldersFinishedTombstoneDoesNotEndADelete(t *testing.T) {
 	simulate(t, 16, func(w *world) {
-		knownbug.Always(w, func() error { return deleteAHalfPublishedPost(w, shard.Posts, 3) })
+		w.check(deleteAHalfPublishedPost(w, shard.Posts, 3))
+		w.expectNoPostOfTheWriter()
 	})
 }

@@ -132,11 +132,11 @@ func TestKnownBugANameThatItsAuthorsShardHasLostIsFoundForADay(t *testing.T) {
 	})
 }
 
-func TestKnownBugARenameUnderAFlagLosesToAnEarlierOneUnasked(t *testing.T) {
+func TestAnOfflineRenameUnderAFlagBeatsAnEarlierOneThatTurnsUp(t *testing.T) {
 	afterALostRename(t, false, func(c *Calendar, laptop, phone *Peer) {
 		key := Must(phone.Identities(c.Ctx))[0].Key
 		Offline(phone, true)
-		c.Restart(phone) // without the network's time, its version gets a low counter
+		c.Restart(phone) // so that it lacks the network's time
 		Must(phone.SetProfile(c.Ctx, api.ProfileDraft{Username: "egret"}))
 		Offline(phone, false)
 		c.Drain(phone)
@@ -144,12 +144,6 @@ func TestKnownBugARenameUnderAFlagLosesToAnEarlierOneUnasked(t *testing.T) {
 		c.Start(laptop) // whose recheck puts its version back
 		c.RunFor(24 * time.Hour)
 		time.Sleep(3 * time.Minute)
-		knownbug.Always(c.T, func() error {
-			shown := Must(phone.Profile(c.Ctx, key)).Results[0].Username
-			if shown == "stork" && len(Must(phone.Pending(c.Ctx))) == 0 {
-				return errors.New("a saved rename has lost to an earlier one, and nothing is held")
-			}
-			return nil
-		})
+		c.ExpectProfile(key, "egret///")
 	})
 }

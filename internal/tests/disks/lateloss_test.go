@@ -2,6 +2,7 @@ package disks_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +11,9 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/node"
 )
 
 // loseUnderTram takes a post from that word on every peer's disk.
@@ -80,5 +83,115 @@ func TestAPostThatANearlyFullDeviceHasSavedIsPutBack(t *testing.T) {
 		}
 		time.Sleep(5 * time.Minute)
 		c.Expect("tram", post)
+	})
+}
+
+// rewrite puts a record, or nothing, in a post's place in some shards on every peer's disk.
+func rewrite(c *Calendar, peers []*Peer, id posting.ID, as map[shard.Shard]*posting.Record) {
+	c.KillAll(peers)
+	for _, p := range peers {
+		st := p.Disk.Open()
+		for in, record := range as {
+			key := shard.KeyAt(in.Home, id)
+			Must(0, st.Update(func(w store.Writer) error {
+				if record == nil {
+					return w.Delete(store.Postings, key[:])
+				}
+				_, value := (&shard.Entry{Shard: in, Record: record}).Encode()
+				return w.Put(store.Postings, key[:], value)
+			}))
+		}
+		Must(0, st.Close())
+	}
+	startAll(c, peers)
+}
+
+// lostDelete is a post of a phone, and the laptop that has deleted it two days ago.
+type lostDelete struct {
+	*Calendar
+	members       []*Peer
+	phone, laptop *Peer
+	post          *posting.Record
+}
+
+func (l *lostDelete) asClient(cfg *node.Config) { l.SetClock(cfg); cfg.ClientOnly = true }
+
+// deleteElsewhere leaves the phone off, unless it is to see the delete.
+func deleteElsewhere(c *Calendar, phoneSees bool) *lostDelete {
+	l := &lostDelete{Calendar: c, members: slices.Clone(c.Peers)}
+	c.Tune = l.asClient
+	l.phone, l.laptop = c.Add(), c.Add()
+	time.Sleep(Due)
+	Must(l.laptop.CreateIdentity(c.Ctx, api.DefaultIdentity, Must(l.phone.Secret(c.Ctx, ""))))
+	id := Must(posting.ParseID(c.Save(l.phone, api.Draft{Text: "tram ferry"}).ID))
+	if time.Sleep(Due); !phoneSees {
+		c.Kill(l.phone)
+	}
+	c.Tune = c.SetClock
+	c.Kill(l.members[0])
+	st, key := l.members[0].Disk.Open(), shard.KeyAt(shard.Word("tram").Shard.Home, id)
+	l.post = Must(shard.Decode(key[:], Must(store.Get(st, store.Postings, key[:])))).Record
+	Must(0, st.Close())
+	c.Start(l.members[0])
+	Must(l.laptop.Delete(c.Ctx, id.String(), ""))
+	c.Drain(l.laptop)
+	passDays(c, 2)
+	return l
+}
+
+func TestADeleteThatIsLostAfterItsFirstDayIsMadeAgain(t *testing.T) {
+	for _, name := range []string{"everywhere", "by the author's shard", "by a word"} {
+		t.Run(name, func(t *testing.T) {
+			OverDays(t, 5, 0, func(_ *testing.T, c *Calendar) {
+				l := deleteElsewhere(c, false)
+				lost := map[shard.Shard]*posting.Record{shard.Word("tram").Shard: l.post}
+				if name != "by a word" {
+					lost[shard.Author(l.post.Author, shard.Posts)] = l.post
+				}
+				if name == "everywhere" {
+					lost[shard.Word("ferry").Shard] = nil
+				} else {
+					c.Kill(l.laptop)
+				}
+				rewrite(c, l.members, l.post.ID, lost)
+				c.Tune = l.asClient
+				c.Start(l.phone)
+				passDays(c, 3)
+				for _, query := range []string{"tram", "ferry", "from:" + l.post.Author.String()} {
+					c.Expect(query)
+				}
+			})
+		})
+	}
+}
+
+// Neither device has kept the post's words.
+func TestKnownBugADeleteThatOnlyAWordLosesAfterItsFirstDayStaysLost(t *testing.T) {
+	OverDays(t, 5, 0, func(t *testing.T, c *Calendar) {
+		l := deleteElsewhere(c, true)
+		rewrite(c, l.members, l.post.ID, map[shard.Shard]*posting.Record{shard.Word("tram").Shard: l.post})
+		passDays(c, 3)
+		knownbug.Always(t, func() error {
+			if len(c.FindAll(l.members[0], "tram", 1)) > 0 {
+				return errors.New("a whole answer has the deleted post")
+			}
+			return nil
+		})
+	})
+}
+
+func TestKnownBugAnAppsPostThatAWordLosesAfterItsFirstDayStaysLost(t *testing.T) {
+	OverDays(t, 5, 0, func(t *testing.T, c *Calendar) {
+		post := Must(App(c.Peers[0]).Publish(c.Ctx, api.Draft{Text: "tram"}))
+		passDays(c, 2)
+		loseUnderTram(c, c.Peers, post)
+		startAll(c, c.Peers)
+		passDays(c, 3)
+		knownbug.Always(t, func() error {
+			if len(c.FindAll(c.Peers[0], "tram", 1)) == 0 {
+				return errors.New("a whole answer lacks the saved post")
+			}
+			return nil
+		})
 	})
 }

@@ -1,6 +1,8 @@
 package purges_test
 
 import (
+	"crypto/ed25519"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/keyset"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/node"
 )
 
 // saveEbbs gives a purge enough to delete that it can be stopped before it reaches anything older.
@@ -142,4 +145,27 @@ func TestADraftThatIsPendingOnOneDeviceAndImportedOnAnotherMakesOnePost(t *testi
 // The phone signs it in the cancelled purge's epoch, and the laptop has signed it in none.
 func TestACancelledPurgeDoublesNoDraftThatIsPendingElsewhere(t *testing.T) {
 	InWorld(t, 6, 100, func(_ *testing.T, w *World) { Must(0, importTwice(w, true)) })
+}
+
+// One gateway prepares both, and another has the first pending.
+func TestACancelledPurgeDoublesNoAppsDraftThatIsPendingElsewhere(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		phone, first, second := w.Phone(), w.Phone(), w.Phone()
+		Must(phone.CreateIdentity(w.Ctx, api.DefaultIdentity, node.SecretOf(AppSecret)))
+		Must(App(second).Publish(w.Ctx, api.Draft{Text: "ebb"})) // for its permit
+		draft := api.Draft{Text: "tide", Time: time.Unix(1000, 0)}
+		prepared := Must(first.Prepare(w.Ctx, api.Write{Key: hex.EncodeToString(AppKey), Post: &draft}))
+		for _, message := range prepared.Messages {
+			prepared.Signatures = append(prepared.Signatures, ed25519.Sign(AppSecret, message))
+		}
+		Offline(second, true)
+		Must(second.Submit(w.Ctx, prepared))
+		saveEbbs(w, phone)
+		Must(phone.Cancel(w.Ctx, awaitFirstDelete(w, phone)))
+		Must(App(first).Publish(w.Ctx, draft))
+		Offline(second, false)
+		if time.Sleep(time.Minute); len(w.FindAll(phone, "tide", 5)) != 1 {
+			t.Error("one draft has made two posts")
+		}
+	})
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/data/posting"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
@@ -68,17 +67,16 @@ func countAcrossRestart(w *World, posts int, isTime func(deleted int) bool) erro
 	return nil
 }
 
-func TestKnownBugAPurgeMiscountsAcrossARestart(t *testing.T) {
+func TestAPurgeKeepsItsCountAcrossARestart(t *testing.T) {
 	t.Run("during a sweep", func(t *testing.T) {
-		InWorld(t, 6, 100, func(t *testing.T, w *World) {
-			isHalfway := func(deleted int) bool { return deleted >= 30 }
-			knownbug.Always(t, func() error { return countAcrossRestart(w, 60, isHalfway) })
+		InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+			Must(0, countAcrossRestart(w, 60, func(deleted int) bool { return deleted >= 30 }))
 		})
 	})
 	t.Run("between the sweeps", func(t *testing.T) {
-		InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		InWorld(t, 6, 100, func(_ *testing.T, w *World) {
 			listed := lagBehindDeletes(w)
-			knownbug.Always(t, func() error { return countAcrossRestart(w, 1, func(int) bool { return listed.Load() }) })
+			Must(0, countAcrossRestart(w, 1, func(int) bool { return listed.Load() }))
 		})
 	})
 }

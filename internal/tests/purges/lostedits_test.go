@@ -1,6 +1,7 @@
 package purges_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -198,5 +199,61 @@ func TestAnEditMeetsADeleteThatOnlyItsOwnWordsStillHold(t *testing.T) {
 		Offline(l.laptop, false)
 		time.Sleep(time.Minute)
 		l.ExpectShown(added)
+	})
+}
+
+// The laptop knows only the post's first text, whose word is lost with the author's shard.
+func TestAnEditDoesNotBringBackAPostThatAllItsKnownShardsHaveLost(t *testing.T) {
+	for _, name := range []string{"reworded and deleted", "deleted", "only lost"} {
+		t.Run(name, func(t *testing.T) {
+			beforeALoss(t, member, func(t *testing.T, l *lostShard) {
+				post := l.Save(l.laptop, api.Draft{Text: l.lostWord()})
+				time.Sleep(2 * time.Minute) // for the laptop's looks
+				if name == "reworded and deleted" {
+					Must(l.phone.Edit(l.Ctx, post.ID, api.Edit{Text: l.words[0]}))
+					l.Drain(l.phone)
+				}
+				if name != "only lost" {
+					l.delete(l.phone, post.ID)
+				}
+				l.lose(l.phone)
+				Offline(l.laptop, true)
+				Must(l.laptop.Edit(l.Ctx, post.ID, api.Edit{Text: l.words[1]}))
+				Offline(l.laptop, false)
+				time.Sleep(time.Minute)
+				l.expectNothingUnder(l.words[:2]...)
+				pending := Must(l.laptop.Pending(l.Ctx))
+				if name == "reworded and deleted" {
+					l.ExpectListed(l.laptop)
+					return
+				} else if len(pending) != 1 || pending[0].Held != api.ByLoss {
+					t.Fatalf("pending: %+v", pending)
+				}
+				if name == "deleted" {
+					Must(l.laptop.Cancel(l.Ctx, pending[0].ID))
+					l.ExpectListed(l.laptop)
+					return
+				}
+				Must(l.laptop.Confirm(l.Ctx, pending[0].ID))
+				l.Drain(l.laptop)
+				time.Sleep(Due)
+				l.ExpectShown(l.words[1], post)
+			})
+		})
+	}
+}
+
+func TestACancelledPostCannotBeEditedAfterALoss(t *testing.T) {
+	beforeALoss(t, member, func(t *testing.T, l *lostShard) {
+		l.lose(l.phone)
+		Offline(l.laptop, true)
+		post := l.Pend(l.laptop, api.Draft{Text: l.words[0]})
+		Must(l.laptop.Cancel(l.Ctx, post.ID))
+		Offline(l.laptop, false)
+		time.Sleep(Due)
+		if _, err := l.laptop.Edit(l.Ctx, post.ID, api.Edit{Text: l.words[1]}); !errors.Is(err, api.ErrNotFound) {
+			t.Errorf("the edit: %v", err)
+		}
+		l.expectNothingUnder(l.words[:2]...)
 	})
 }

@@ -181,3 +181,21 @@ func TestAFarDevicesFirstDatedPostAfterALossIsNeitherHeldNorLost(t *testing.T) {
 		})
 	}
 }
+
+// The phone has signed the draft before it has heard of the loss, and the laptop in the leap's epoch.
+func TestTheDeleteOfAPendingDraftTakesWhatAnotherDeviceHasMadeOfItAfterALoss(t *testing.T) {
+	beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
+		old := time.Now().Add(-time.Hour)
+		draft := api.Draft{Text: l.words[0], Time: old}
+		l.lose()
+		Offline(l.phone, true)
+		pending := l.Pend(l.phone, draft)
+		l.Save(l.laptop, draft)
+		other := l.Save(l.laptop, api.Draft{Text: l.words[1], Time: old})
+		Must(l.phone.Delete(l.Ctx, pending.ID, ""))
+		Offline(l.phone, false)
+		l.Drain(l.phone)
+		l.expectNothingUnder(l.words[0])
+		l.ExpectShown(l.words[1], other)
+	})
+}

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // The laptop's side has none of the holders of the author's shard, and so no post to delete.
@@ -52,5 +54,30 @@ func TestADeleteWhoseRecallIsOutIsNotCalledCancelled(t *testing.T) {
 		Offline(phone, false)
 		w.Drain(phone)
 		w.ExpectShown("regret")
+	})
+}
+
+func TestTheDeleteOfAPostThatItsDeviceHasDroppedDoesNotAskTheRing(t *testing.T) {
+	InWorld(t, 0, 100, func(t *testing.T, w *World) {
+		w.InterceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
+			if _, seeks := request.(wire.Request[wire.Seek]); seeks {
+				t.Error("a device asks the ring")
+			}
+			return next()
+		})
+		w.Grow(6)
+		phone := w.Phone()
+		laptop, tablet := w.LaptopOf(phone), w.LaptopOf(phone)
+		Offline(phone, true)
+		post := w.Pend(phone, api.Draft{Text: "regret"})
+		Offline(laptop, true)
+		Must(laptop.Delete(w.Ctx, post.ID, ""))
+		Offline(laptop, false)
+		time.Sleep(time.Minute)
+		Offline(phone, false)
+		w.Drain(laptop)
+		if state := Must(tablet.Delete(w.Ctx, post.ID, "")); state != api.Saved {
+			t.Errorf("a repeat is %s", state)
+		}
 	})
 }

@@ -5,7 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/disk/store"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -59,5 +63,25 @@ func TestTheDeleteOfAPostThatAPurgeHasStoppedEnds(t *testing.T) {
 		Must(phone.Delete(w.Ctx, post.ID, ""))
 		Offline(phone, false)
 		w.Drain(phone)
+	})
+}
+
+// An earlier release kept nothing of a cancelled post, and a delete is saved only once it has reached its post's terms.
+func TestTheDeleteOfAPostThatAnEarlierReleaseCancelledEnds(t *testing.T) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+		phone := w.Phone()
+		Offline(phone, true)
+		post := w.Pend(phone, api.Draft{Text: "regret"})
+		Must(phone.Cancel(w.Ctx, post.ID))
+		w.Kill(phone)
+		id, old := Must(posting.ParseID(post.ID)), phone.Disk.Open()
+		receipt := Must(cbor.Marshal([]any{api.Cancelled, nil, nil}))
+		Must(0, old.Update(func(tx store.Writer) error { return tx.Put(store.Receipts, id[:], receipt) }))
+		Must(0, old.Close())
+		w.Start(phone)
+		Must(phone.Delete(w.Ctx, post.ID, ""))
+		Offline(phone, false)
+		time.Sleep(3 * time.Minute)
+		w.ExpectListed(phone)
 	})
 }

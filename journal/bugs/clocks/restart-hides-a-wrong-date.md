@@ -19,6 +19,6 @@ The mark is four bytes of the revision's salt, which only breaks ties, so no lay
 
 **Cost.** An edit that has waited for over 2 s takes one more read. Its member is asked if another device's edit met a restart offline, though that clock may have been right. Such an edit gets a new pending id as it goes out.
 
-**What is left.** Two devices that come online within the same few round trips can each read before the other has written. The dates then decide. No test shows that.
+**What is left.** Two devices that come online within the same few round trips can each read before the other has written. The dates then decide. `TestKnownBugTheEarlierOfTwoEditsThatCrossWinsByAClockThatARestartPutRight` shows that. The second writer does meet the first at the author's shard, but has then displaced its text, and the first may have been called `saved`.
 
 **Test.** `TestAnEditLosesNothingByAClockThatARestartPutRight`, which was an expected failure.

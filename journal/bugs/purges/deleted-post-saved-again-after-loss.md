@@ -10,6 +10,6 @@
 
 **Cost.** One more read for such a post. It waits while all of its words that have no loss are flagged. A tombstone that is put back takes a slot, and until it has one the post is `pending`, and not yet `deleted`.
 
-**What is left.** A delete is still missed if all of the post's words have lost it too, or the post has none. So is that of another text of the same moment, which `unless_deleted` is meant to heed: nothing leads from a moment to its words.
+**What is left.** A delete is still missed if all of the post's words have lost it too, or the post has none (`TestKnownBugAnImportBringsBackAPostWhoseDeleteAllItsShardsHaveLost`). No member can tell that draft from a new one, and refusing both would bar most imports in a small network. The deleting device's [late looks](lost-delete-is-not-looked-for.md) now delete it again. A delete is also missed if it is that of another text of the same moment, which `unless_deleted` is meant to heed: nothing leads from a moment to its words.
 
 **Test.** `TestADraftWhoseDeleteOrEditItsShardHasLostBringsNoTextBack`.

@@ -9,8 +9,9 @@
 **Fix.** [They are read in pages](tombstones-stop-a-purge-on-a-thin-link.md). On real processes the list is then saved, and `leave` ends in 17 s and 15 s.
 That left out every caller with a deadline, and so every app on a gateway, which has 20 s to prepare a write. Now only a deadline with no room for a second try gets just one.
 
-**Left.** Paging was the attempt at the following too, and failed: a gateway at 64 kbit/s cannot read 150 cutoffs in 20 s, and at 128 kbit/s it read 120 in two runs of three.
-The app must use another gateway or a peer. A fix would keep the read going between requests, or let a cutoff replace those before it.
-By the code, a replica that lacks an author's cutoffs also has one try to read them for an old post. No test shows that.
+**On a thinner link.** Paging failed there: a gateway at 64 kbit/s could not read 150 cutoffs in 20 s. Stopping at the first page that has a purge failed too, since no page of them all arrived in any of four tries.
+An app's purge needs only the highest epoch, and cutoffs are sorted by that. So it now asks for single epochs, by doubling and halving steps, and reads only from the last that it finds. That costs every app's purge one more read.
 
-**Test.** `TestOldCutoffsDoNotStopAnAppsPurge`. `TestKnownBugOldCutoffsStopAnAppsPurgeOnAGatewayWithAThinLink` is expected to fail.
+**Left.** By the code, a replica that lacks an author's cutoffs also has one try to read them for an old post. No test shows that.
+
+**Tests.** `TestOldCutoffsDoNotStopAnAppsPurge`, `TestOldCutoffsDoNotStopAnAppsPurgeOnAGatewayWithAThinLink`.

@@ -14,4 +14,6 @@
 
 **What is left.** A post that has been offline or has waited for the rate is still held for a purge of any age that its device has not heard of.
 
+So is a backdated post on a round trip of over a second (`TestKnownBugABackdatedPostOnAFarLinkIsHeldForAnEndedPurge`). Its id depends on the purge, and is due within 2 s, which is too soon to hear of that. It could keep its id as an [exempt](posts-that-cannot-leap.md) post, but then anybody could delete it with the cutoff, which is public. We kept the hold.
+
 **Test.** `TestAStallHoldsNoPostForAPurgeThatHadEnded`. `TestAPurgeDuringAStallHoldsThePostWhateverItsClock` guards the other side.

@@ -18,12 +18,12 @@ A later purge still deletes the post: its sweep lists it, and after a leap its c
 | A new flag in the record | Released modules would refuse every answer that has such a post. |
 | **A mark in the text rules** | Chosen. |
 
-We had rejected "holders spare what came after the gap", since the cutoff and the id still make a tombstone that readers accept. That is so, but only a hostile holder makes it. So the leap stays wherever it can be taken.
+We had rejected "holders spare what came after the gap", since the cutoff and the id still make a tombstone that readers accept. That is so, but only a hostile peer makes it. So the leap stays wherever it can be taken.
 
 **A wrong guess.** That a post which has been online throughout never needs the hold. While its shard is flagged, a purge may run beyond a cut, and be the later of the two. So one that has met a flag is still held.
 
 **Cost.** 0 bytes. An exempt post that a later sweep misses, as on a replica that is away, outlives that purge unless a leap or a loss has raised its epoch. An app's dated post is exempt whenever its peer cannot read a whole list of its purges in a second.
 
-**What is left.** One hostile holder can apply the purge that has come back (`TestKnownBugAHostileHolderAppliesALostPurgeToAnExemptPost`). After a second loss of one shard, a purge from between the two has an epoch from which nothing is exempt.
+**What is left.** A hostile peer that has the lost cutoff can apply it (`TestKnownBugAHostileHolderAppliesALostPurgeToAnExemptPost`). After a second loss of one shard, a purge from between the two has an epoch from which nothing is exempt.
 
 **Tests.** `TestALostPurgeThatReturnsSparesAnImportWhoseWordsWereLostToo`, `…SparesAnAppsImport`, `…SparesAnImportThatWasConfirmedUnderTheFlag`, `TestAFarDevicesFirstDatedPostAfterALossIsNeitherHeldNorLost`, `TestHoldersApplyToAnExemptPostOnlyThePurgesAfterALeap`.

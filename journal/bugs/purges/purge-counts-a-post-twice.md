@@ -6,9 +6,9 @@
 
 **Fix.** The stages share the ids that they have counted.
 
-**Still open.** The ids are kept in memory, and the count is stored only with each stage. A restart between the sweeps counts such a post again. One during a sweep loses that sweep's count: 144 of 200 on processes. `TestKnownBugAPurgeMiscountsAcrossARestart` shows both.
-Storing the count more often would only make the second smaller. An exact one needs each id on disk, written with its delete. A purge must work on a full disk, where those ids would need room that grows with the posts. That was reasoned, not built.
+**Across a restart.** The ids were kept in memory, and the count was stored only with each stage. A restart between the sweeps counted such a post again. One during a sweep lost that sweep's count: 144 of 200 on processes.
+Each id now goes to disk in the update that puts its delete into the outbox, so it costs no sync, and about 80 bytes until the purge is over. We had feared for full disks. There the ids are left out, so the purge works, and a restart can still spoil its count.
 
 **Not reproduced on processes.** Twelve peers and six busy loops on three cores counted 200 in six runs of six, before the fix and after. The test has the holders list a deleted post.
 
-**Test.** `TestAPurgeCountsOnceAPostThatAHolderIsSlowToClear`.
+**Tests.** `TestAPurgeCountsOnceAPostThatAHolderIsSlowToClear`, `TestAPurgeKeepsItsCountAcrossARestart`.

@@ -18,6 +18,6 @@ The same mistake had three more forms, which the test showed or which were seen 
 
 **Cost.** Under a flag or a loss, each edit takes two or more further reads. One whose post another device has reworded takes a pass of the ring, and under a flag waits for its end.
 
-**What is left.** If all the words that the device knows have a gap too, or the post has none, nothing tells it to ask the ring. Testers found two more ways round this fix: [a word that is silent](edit-takes-a-silent-word-for-no-trace.md), and [several writes in a row](offline-writes-leave-old-text-after-a-loss.md).
+**Later.** We found [a post whose known words have a gap too](edit-revives-a-vanished-post.md). Testers found two more ways round this fix: [a word that is silent](edit-takes-a-silent-word-for-no-trace.md), and [several writes in a row](offline-writes-leave-old-text-after-a-loss.md).
 
 **Test.** `TestAnEditMeetsWhatFollowedARewordingThatItsShardHasLost`, in virtual time. The tester's runs of processes were not repeated.

@@ -19,7 +19,7 @@ const waits = {
 const holds = {
   copy: "is held, since it is from before a restore or a restart and may have been cancelled since",
   purge: "is held, since all posts were deleted and this one may be from before that",
-  flag: "waits until the network can tell whether all posts were deleted meanwhile",
+  flag: "waits until the network can tell whether all posts were deleted, or the profile changed, meanwhile",
   offline: "is held, since it did not reach the network; confirming it also deletes the posts that were made since",
   clock: "is held, since this device’s clock was wrong when it dated it",
   lost: "is held, since the network has lost it, perhaps along with a delete of it",

@@ -1,0 +1,31 @@
+package purges_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+)
+
+func (l *lostShard) showsAsWhole(word string) error {
+	time.Sleep(Due)
+	if answer := Must(l.laptop.Search(l.Ctx, api.Request{Query: word})); !answer.Partial && len(answer.Results) > 0 {
+		return errors.New("a whole answer has a post whose delete was saved")
+	}
+	return nil
+}
+
+// No peer that is left has any trace of the post or of its delete.
+func TestKnownBugAnImportBringsBackAPostWhoseDeleteAllItsShardsHaveLost(t *testing.T) {
+	beforeALoss(t, member, func(t *testing.T, l *lostShard) {
+		draft := api.Draft{Text: l.lostWord(), Time: time.Now().Add(-time.Hour), UnlessDeleted: true}
+		l.delete(l.phone, l.Save(l.phone, draft).ID)
+		l.lose(l.phone)
+		Must(l.laptop.Publish(l.Ctx, draft))
+		l.Drain(l.laptop)
+		knownbug.Always(t, func() error { return l.showsAsWhole(draft.Text) })
+	})
+}

@@ -1,0 +1,19 @@
+# A profile that its author's shard had lost kept its name, or beat a later rename
+
+**Found by** our own tests, once [a profile could be saved under a flag](../../../docs/design/cuts.md#limits).
+
+**How it showed.** An author's shard lacked her rename to `stork`. A phone that had seen no version renamed her to `egret`. `stork` was found for a day. If the phone had been offline, `stork` even won when it turned up, and nobody was asked.
+
+**Cause.** Nothing leads to a lost version's names. And an edit that is made without the network's time got the counter after the highest that it had seen, which any version with a date beats.
+
+**Fix.** Such an edit gets its true date as it goes out, so the later of the two wins. If a restart has taken that date, it is held as `flag` while its shard is not whole.
+Under a loss, a profile also [asks every range](../../decisions/strays.md) for its earlier versions, unless its shard has one from after the gap. It then merges with them, and clears their names.
+
+**Not chosen.** Holding the edit when a recheck finds that it has lost: that can be days later, and cannot tell an earlier version from a later one with a low counter.
+
+**Cost.** After a loss, each author in that range pays one pass of the ring at their next change, a new key too.
+
+**Still open.** Under a mere flag the lost name is still found, until the flag ends or for a day (`TestKnownBugANameThatItsAuthorsShardHasLostIsFoundForADay`). The pass of the ring waits for the flagged range itself, so no new profile would be saved until the flag's end.
+A name's holders could look up first the profiles that they have served. But the first answer would still be wrong, and at one look in 20 s they would not keep up. Both were reasoned, not built.
+
+**Tests.** `TestAnOfflineRenameUnderAFlagBeatsAnEarlierOneThatTurnsUp`, `TestARenameOfUnknownDateIsHeldWhileItsShardMayLackAnother`, `TestAProfileMeetsTheVersionThatItsAuthorsShardHasLost`.
