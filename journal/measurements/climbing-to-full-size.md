@@ -343,3 +343,7 @@ Do the lab's widths work on many machines? That must be known before the full si
 ## 400,000 peers through the audit
 
 **Questions.** With the same code and a new seed, are the promises kept at full size? No run of today's design has reached its audit there. Do busy words' posts keep up, and where does the time go after the work on the tail?
+
+## Faults at twenty times the load, on a machine of its own
+
+**Question.** Does `run faults --peers 200 --load 20` pass? It is 400 processes in real time, so it needs 32 cores that do nothing else.
