@@ -340,9 +340,31 @@ We raised the limit to 30 GiB in the running processes as the traffic ended. One
 **Questions.** On a new seed, is any range still stuck, now that stray profiles are paced? Are the audit's first searches after the silence whole? Both fixes were made on small networks.
 Do the lab's widths work on many machines? That must be known before the full size is paid for.
 
+**Answers,** at db95373f with seed 9721, on 29 machines. It was valid in every stage, slowed 8.7 times, and took 18 minutes and 58 core-hours in its stages (73 as held). **All promises were kept,** for the first time at this size with today's design.
+
+| | This run | The one before |
+|---|--:|--:|
+| In the audit: lacking, pending | 0, 0 | 15, 44 |
+| Answers that lacked a post with no flag | 0 of 722,741 | 0 |
+| Searches, p50 / p99, ms | 145 / 499 | 148 / 569 |
+| Flagged | 0.55% | 0.66% |
+| Saved, p50 / p95, s | 0.66 / 4.2 | 0.70 / 4.4 |
+| Age of the hot tag's newest result, p99, s | 2.8 | 4.9 |
+
+The seeds differ, and the widths are the lab's gain. 96% of the peers had them, for 36 of the 52 terms that had lanes as the traffic began. Fifteen times a range had no quorum for writes for over 10 s, and each recovered.
+With 3,450 peers a machine the fullest held 16 GB, and the run cost half of the last.
+
 ## 400,000 peers through the audit
 
 **Questions.** With the same code and a new seed, are the promises kept at full size? No run of today's design has reached its audit there. Do busy words' posts keep up, and where does the time go after the work on the tail?
+
+**Answers,** at db95373f with seed 9731, on 114 machines. It was valid in every stage, slowed 14 times in the traffic, and took 33 minutes and 423 core-hours in its stages (553 as held). All machines stopped. **It reached its audit, and failed it.**
+
+- No answer of 2,342,940 lacked a post with no flag, and none showed a deleted one. 42 times a range had no quorum for writes for over 10 s, the longest for 39 s. None stayed so.
+- **276 writes were pending** 57 s after the traffic. They were 0.09% of each second's posts, from the first on, and on about 180 devices. For 176 the first receipt named the writer's own turn at its author's shard. 33 waited for a lane of "the".
+- **131 flagged answers of the audit's 14,748 lacked a saved post.** All were for "the", "a" and "and", whose lanes had been silent for 56 s.
+
+[The third table](where-the-time-goes.md#the-third-table) has the waits. The report keeps five violations of a kind, so we took the others from the machines' summaries before they were given back.
 
 ## Faults at twenty times the load, on a machine of its own
 

@@ -2,7 +2,7 @@
 
 The main job at full size: the storm on 400,000 peers, with 30,000 searches and 5,000 posts a second, and a flare of 12,000 and 1,500 more from second 15 on. [The lab's `time.txt`](../../docs/verify/lab.md#where-the-time-goes) has the method.
 
-**A typical search takes 1.6 times its limit. The slowest 1% took three times theirs, and now take 2.6 times.** The quick ones wait for links. The slow ones wait for the 1% of members that have used up their upload, and for the further rounds that follow.
+**A typical search takes 1.6 times its limit. The slowest 1% took three times theirs, and now take 2.3 times.** The quick ones wait for links. The slow ones wait for the 1% of members that have used up their upload, and for the further rounds that follow.
 
 ## The first table
 
@@ -111,16 +111,61 @@ The twelve were valid, and we do not know that of the others.
 - **Posts fall behind.** 13% took over 2 s at first, and 26% at the end. 6.3% were pending at the stop, and so were 1% of those from the first seconds. The commonest obstacles were a home's or a lane's upload, and silent replicas.
 - **The checker found 12 silent gaps, which we take for its own.** Each was a search for a person by the name that they began with. An author's writes all fall to one machine, and all twelve fall to the five whose writes were lost, which chance would not do. So they had probably been renamed. The checker should excuse such authors, and does not.
 
+## The third table
+
+This is db95373f with seed 9731, after [the work on the tail](shortening-the-tail.md), on 114 machines. It is one run with all of its records, valid in every stage, and slowed 14 times.
+The seed is new, and the lab now [gives its peers widths](../bugs/lab/storm-had-no-widths.md), so **no row shows the product's gain by itself.**
+
+| Raw waits, ms | Half | 90% | 99% | The last | 99% in the second table |
+|---|--:|--:|--:|--:|--:|
+| A search has its first route | 63 | 99 | 152 | 1,129 | 154 |
+| Its first page | 99 | 158 | 258 | 1,291 | 287 |
+| **Its answer; the limit is 96 at the median and 219 at the p99** | **152** | **243** | **511** | **1,766** | **576** |
+| Before the flare | 153 | 223 | 421 | 1,766 | 492 |
+| In the flare's first 3 s | 155 | 252 | 499 | 1,758 | 576 |
+| Later in the flare | 152 | 250 | 560 | 1,760 | 618 |
+| One word | 149 | 221 | 387 | 1,757 | 461 |
+| Several words | 161 | 258 | **751** | 1,766 | 691 |
+| The hot tag | 104 | 219 | **417** | 1,755 | 355 |
+| The hot tag and a word | 168 | 288 | **1,450** | 1,759 | 1,055 |
+| People | 170 | 279 | 533 | 1,456 | 631 |
+| Deep | 166 | 302 | 1,250 | 1,755 | |
+| A post is saved; the limit is 290 at the median | 743 | 4,128 | 36,901 | never | |
+| A member's upload, kbit/s, of a budget of 800 | 191 | 468 | 785 | 853 | |
+| Its uplink was sending | 4% | 9% | 16% | 17% | |
+| Its disk was syncing | 1% | 3% | 23% | 43% | |
+| Computing, of one core; the mean of all peers | 1.5% | | | | |
+
+| A search's critical path, mean ms | The quickest 90% | The next 9% | The slowest 1% | Share of the slowest that lost most here |
+|---|--:|--:|--:|--:|
+| Waiting for links: the first lookup and read | 125 | 173 | 174 | 1% |
+| Further lookups and reads | 5 | 64 | 222 | **35%** |
+| Waiting out peers that did not answer | 4 | 25 | 286 | **29%** |
+| Being refused by a busy peer | 1 | 8 | 157 | 15% |
+| Sending a request again | 2 | 18 | 67 | 10% |
+| Pausing, with no call out | 1 | 5 | 67 | 7% |
+| Held in the reader's upload queue, or by the callee | 4 | 7 | 32 | 3% |
+| Sending bytes, and computing | 6 | 8 | 13 | 0 |
+| In all | 148 | 307 | 1,017 | |
+
+- **The p99 is 12% lower, but three classes got worse,** and so did the very slowest. 0.27% of answers lacked a due post, all of them flagged, against 0.12%. 0.72% were flagged, against 0.86%.
+- **The last are last because they wait for busy holders.** Further rounds are down from 54% of the slowest to 35%, and silence and refusals are up from 23% to 44%.
+- **It does not settle.** From second 23 to second 43 the p99 went from 495 to 772 ms, and answers that lacked a post from 0.16 to 0.56%. So a longer run would be worse.
+
+| Stage | Real seconds | Machines were |
+|---|--:|---|
+| Starting, for 10 s | 157 | 21% busy |
+| Warm-up, for 30 s | 226 | 37% busy |
+| Traffic, for 45 s | 682 | 44% busy, and lost 7% to their hosts |
+| Recovery, for 45 s | 508 | 52% busy |
+| Audit, for 19 s | 97 | 42% busy |
+
 ## What stands in the way
 
-The aim is twice the limit, or a p99 of 440 ms. Even before the flare it is 490.
+| Aim | Measured | Obstacle, and the measurement that shows it | What was tried |
+|---|--:|---|---|
+| A p99 of 440 ms, or twice the limit | 502 | **Words in 0.5 to 3% of posts get more different queries than their holders can answer.** Relays cannot merge those, and every lane gets every read. Searches for several terms whose rarest is such a word are 4% of all. 15% of them take over 400 ms, and they are about 70% of the answers that lack a post. 1% of members are at their budget while the median uses a quarter. | [Ranking readers](../decisions/swamped-sets.md) raised a swamped set's answers from 2 a second to 45. More copies of such a word were not built. |
+| The same | | **A right answer waits for four holders, and then for the rest.** The first page comes at 99 ms, and the answer at 152. Words too rare to be busy have p99s of 395 to 440 by themselves, among sleepers and stalls. | That is [the price](../decisions/hearing-holders.md) of defeating four liars. |
+| Posts' p95 of 2 s | 7.7 s | **A post needs a quorum at each of some 15 shards, so it waits for the worst.** 10% took over 2 s in the first second, and 24% in the last ones. The commonest obstacles were a lane's upload (10,657 posts), a gate that disagreed about its set (4,534), a home's upload (4,397) and its silence (3,887). | [Acknowledgements have a share of their own](../decisions/posts-of-busy-words.md). A way round a stuck shard could not be made safe. |
 
-| Obstacle | The measurement | What was tried |
-|---|---|---|
-| **A word's seven holders answer about 30 different queries a second,** where their links allow 95. Relays cannot merge those, and every lane gets every read. | 1% of members are at their budget while the median uses 27%. 21% of searches for several words that are each in 0.5 to 3% of posts take over 400 ms, and 10% are flagged at 3 to 10%. | [Ranking readers alike](limits.md#a-sets-readers-tried-and-removed) tripled a swamped set's answers, and hurt a swamped network. |
-| **Lanes take further rounds.** | Those are the worst use in 54% of the slowest 1%. | [Three rules](../decisions/wide-rivals.md) for a wide second term gained nothing. |
-| **A right answer waits for four holders, and then for the rest.** | The first page comes at 102 ms, and the answer at 153. | That is [the price](../decisions/hearing-holders.md) of defeating four liars. |
-| **One liar can send a reader through 64 lanes.** | Eight of the 99 slowest | Looking in only a few would let four liars hide a post. The claimant could show its seal, which no page carries yet. Not built. |
-
-So the busy few need less to do, or their reads must spread. The first row is the one to attack: more copies of a word that many different queries read, or pages that cost a holder less.
-[Where the network breaks](limits.md) has the same wall under more load.
+So the busy few need less to do, or their reads must spread. [Where the network breaks](limits.md) has the same wall under more load.
