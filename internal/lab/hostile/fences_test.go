@@ -90,10 +90,11 @@ func TestReplicasThatSleptThroughALossTakeItsFencesFromTheirFlanks(t *testing.T)
 	})
 }
 
-// All members after the first sleeper give their word, and only four before it.
+// Seven of the members after the first sleeper give their word, and only four before it. One of them is a replica.
 func TestOneFlankGivesNoFence(t *testing.T) {
 	inShrunkenNetwork(t, 48, func(w *world, near []*device) {
 		w.corrupt(near[len(near)-standing.Flank:len(near)-standing.FlankFencers+2], keepFencesSecret())
+		w.corrupt(near[9:12], keepFencesSecret())
 		w.sleepThroughALoss(near)
 		if reads, _, writes := near[6].Duty(wordShard().Position()); !reads || writes {
 			w.Errorf("the first sleeper reads: %t, and writes: %t", reads, writes)
