@@ -28,10 +28,12 @@ type dissenter struct {
 }
 
 // note follows a failed renewal. Views change a moment apart, so most dissenters come round at the
-// next poll. They then report every set that they served under, and are no reason to wait.
+// next poll. Whether they name our set or propose it, they then report every set that they served under, and are no
+// reason to wait.
 func (d *dissent) note(h hearing) {
 	d.heeded = slices.DeleteFunc(slices.Clone(d.heeded), func(member dissenter) bool {
-		return slices.ContainsFunc(h.all, func(r lease.Report) bool { return r.From == member.id })
+		isIts := func(r lease.Report) bool { return r.From == member.id }
+		return slices.ContainsFunc(h.all, isIts) || slices.ContainsFunc(h.proposed, isIts)
 	})
 	if len(h.dissenters) < ring.Quorum-1 {
 		return

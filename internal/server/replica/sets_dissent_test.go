@@ -25,6 +25,10 @@ func TestDissentPutsOffReformingUntilItsMembersComeRound(t *testing.T) {
 		if d.note(hearing{all: []lease.Report{{From: peerid.ID{1}}}}); d.quietFor() < lease.Patience {
 			t.Fatal("one has come round, and the wait goes on")
 		}
+		d.note(two)
+		if d.note(hearing{proposed: []lease.Report{{From: peerid.ID{1}}}}); d.quietFor() < lease.Patience {
+			t.Fatal("one proposes our set, and the wait goes on")
+		}
 		for start := time.Now(); time.Since(start) < dissentLasts+lease.Patience; time.Sleep(beat) {
 			d.note(two)
 		}
