@@ -114,9 +114,13 @@ func (o *Overlay) digest(b band, ballot *Ballot) (DigestReply, error) {
 func (o *Overlay) pull(b band, differing uint64, theirs []uint16) {
 	f := fetch{span: b.span, wanted: differing, limit: maxFacts, pages: pullPages, near: b.near}
 	o.mu.Lock()
-	if b.span.Distant {
-		var found []change
-		found, f.wanted = o.table.changes(b.span, differing, theirs)
+	if !b.near {
+		found, unexplained := o.table.changes(b.span, differing, theirs)
+		if b.span.Distant {
+			f.wanted = unexplained
+		} else { // bands shift, and no record undoes what was taken on hearsay while the member was distant
+			found = slices.DeleteFunc(found, func(c change) bool { return !c.back })
+		}
 		if doubtful := o.followNaps(b.partner, b.span, found); len(doubtful) > 0 {
 			o.tasks.TryGo(func() { o.checkChanges(doubtful) })
 		}

@@ -48,6 +48,11 @@ func (t *table) sums(s Span) (parts []uint16, total uint32) {
 	return parts, total
 }
 
+// hasEvictedAnother reports whether the sender has evicted a member, but under another record.
+func (req *Exchange) hasEvictedAnother(t tag) bool {
+	return slices.ContainsFunc(req.Evicted, func(gone uint32) bool { return tag(gone) != t && tag(gone).key() == t.key() })
+}
+
 // difference fills in the facts that the sender of req lacks, and the tags that we do.
 func (t *table) difference(from peerid.ID, req Exchange, rep *ExchangeReply) {
 	span := req.Span
@@ -62,7 +67,8 @@ func (t *table) difference(from peerid.ID, req Exchange, rep *ExchangeReply) {
 		}
 		if _, ok := matched[e.tag(span)]; ok {
 			matched[e.tag(span)] = true
-		} else if !req.Outward || distance(t.center, e.pos) < distance(req.Center, e.pos) || t.rank(req.Center, e.pos) < nearRanks {
+		} else if !req.Outward || distance(t.center, e.pos) < distance(req.Center, e.pos) ||
+			t.rank(req.Center, e.pos) < nearRanks || req.hasEvictedAnother(e.tag(span)) {
 			lacking = append(lacking, e)
 		}
 	}
@@ -114,7 +120,7 @@ func (o *Overlay) serveDigest(ctx context.Context, from peerid.Peer, req Digest)
 }
 
 func (o *Overlay) serveExchange(ctx context.Context, from peerid.Peer, req Exchange) (ExchangeReply, error) {
-	if !req.Span.valid() || len(req.Have) > maxLive {
+	if !req.Span.valid() || len(req.Have) > maxLive || len(req.Evicted) > maxFacts {
 		return ExchangeReply{}, errBadRequest
 	}
 	o.absorbPushed(ctx, from, req.Facts)
@@ -201,6 +207,13 @@ func (o *Overlay) exchangeRequest(f fetch, seen []uint32) Exchange {
 	for _, c := range o.pending {
 		have(c.entry)
 	}
+	for _, e := range o.table.gone {
+		if !f.near && !f.span.Distant && f.span.holds(e.pos, f.wanted) {
+			req.Evicted = append(req.Evicted, uint32(e.tag(f.span)))
+		}
+	}
+	slices.Sort(req.Evicted)
+	req.Evicted = req.Evicted[:min(len(req.Evicted), maxFacts)]
 	slices.Sort(req.Have)
 	req.Have = slices.Compact(req.Have)
 	req.Watch = f.near && !o.own.member

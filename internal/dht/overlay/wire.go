@@ -165,6 +165,8 @@ type Exchange struct {
 	// Records then flow only away from where they are checked, so a false one dies out.
 	Outward bool `cbor:"7,keyasint,omitzero"`
 	Watch   bool `cbor:"8,keyasint,omitzero"` // the sender is about to become a member: forward news to it for a while
+	// Evicted are the tags of records that the sender has taken out there. Their successors may flow inwards.
+	Evicted Hashes[uint32] `cbor:"9,keyasint,omitzero"`
 }
 
 // ExchangeReply is the difference between two tables.
