@@ -293,6 +293,8 @@ func (f *Farewell) verdictOnSeat() Verdict {
 	lags := func(v *voter) bool { return int(v.Counted) > f.counted }
 	last := f.Answers() < least && (least < f.asked || f.others(lags) > 0)
 	switch {
+	case f.propsUpALongerList():
+		return Needed
 	case f.bearable() && (!helps || !last && !jams):
 		return Spared
 	case helps, f.awaitsDoubled():
@@ -300,6 +302,15 @@ func (f *Farewell) verdictOnSeat() Verdict {
 	default:
 		return InVain
 	}
+}
+
+// propsUpALongerList reports whether a voter is Whole only with this peer, and can use it to drop silent members that
+// this peer does not list. It misses nobody itself, so that takes no baseline below its own.
+func (f *Farewell) propsUpALongerList() bool {
+	return f.running() == f.listed && f.others(func(v *voter) bool {
+		listed := int(max(v.Listed, v.Counted))
+		return v.Level == Whole && listed > f.listed && judge(f.Answers(), listed) != Whole && spares(f.running(), listed)
+	}) > 0
 }
 
 // awaitsDoubled reports whether the others would be Whole but for voters that may be doubled or have just returned.

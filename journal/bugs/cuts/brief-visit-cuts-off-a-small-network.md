@@ -1,12 +1,17 @@
 # A member that comes for ten seconds cuts off a small network
 
-**Open.** **Found by** a tester, who was trying to break [the fix for returners](returners-cut-off-a-small-network.md). The sixth release has it too.
+**Fixed** for a clean stop, and open for a crash or a nap. **Found by** a tester, who was trying to break [the fix for returners](returners-cut-off-a-small-network.md). The sixth release has it too.
 
 **How it shows.** Two of five members are dead, and the other three save. A newcomer or a sleeper comes, and stops cleanly 10 s later. The three are then cut off until one of the others returns. No post is lost.
 A visit of 20 s or more did no harm among six. A second nap does the same as the stop.
 
-**Cause,** by reading. The three seat the visitor, which makes the baseline six, and need about 20 s more to drop the dead. `Farewell.verdictOnSeat` calls a wait vain, since under five members run.
+**Cause.** The three seat the visitor, which makes the baseline six, and need about 20 s more to drop the dead. The farewell had a rule for just this, but it went by the silent members that the stopping peer lists. A visitor never knew them.
 
-**A fix to try.** The verdict is `Needed` while the others are whole only with this peer, and still list silent members that they can now drop. That does nothing for the nap. We have not tried it.
+**Fix.** A member that misses nobody waits while a whole voter with a longer list needs its vote, and can use it to drop the rest. That takes no baseline below its own, so the floor of a shutdown holds.
 
-**Test.** `TestKnownBugABriefVisitCutsOffThreeOfFive`.
+**Cost.** Such a stop takes about 20 s.
+
+**Left.** After a crash the three are half of six. A tie-break would need a new rule of standing. Not seating the visitor does not help, since its silence counts against them while it is listed, and they cannot drop the dead without its vote.
+The window is the Term for which a new member's vote ousts nobody.
+
+**Tests.** `TestAVisitorThatStopsLeavesThreeOfFiveWhole`, with ten lengths of visit. `TestKnownBugAVisitorThatCrashesCutsOffThreeOfFive` shows the rest.
