@@ -30,7 +30,7 @@ func (s *State) seconded(all []Report, stuck time.Duration) []Report {
 	if !slices.ContainsFunc(kept, rooted) {
 		// The rest renew each other's leases, and so are never stuck. But with no past they save nothing.
 		isReal := s.realPeers(all, 2)
-		kept = keep(func(r Report) bool { return isSeconded(r) || r.Rooted && isReal(slices.Concat(r.sets()...)) })
+		kept = keep(func(r Report) bool { return isSeconded(r) || r.KnowsItsSets() && isReal(slices.Concat(r.sets()...)) })
 	}
 	tooManyToBeLiars := len(reports)-len(kept) >= s.Named.Replicas().Majority()
 	if tooManyToBeLiars || stuck >= Suspicion {

@@ -66,6 +66,7 @@ func (s *State) force(group []Report) {
 	listed := union(s.Forced, s.Open...)
 	for _, r := range group {
 		listed = union(union(listed, r.Forced...), r.Open...)
+		s.Informed = s.Informed || r.Informed
 	}
 	s.Forced = slices.DeleteFunc(slices.Clone(listed), func(set Set) bool { return closes(group, set, s.Named) })
 	if len(s.Forced) == 0 {

@@ -110,6 +110,9 @@ func (s *State) Follow(arc ring.Arc, members iter.Seq[Member], now Time) {
 				st.sharedAt, st.admittedAt = now.Unix, now.Unix
 				s.changes++
 			}
+			if st.fences && !st.listed {
+				s.saveSoon() // a restart must not bring the fence back
+			}
 			st.Member, st.live, st.listed, st.fences = m, true, true, false
 			next++
 		} else {

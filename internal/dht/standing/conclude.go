@@ -90,7 +90,7 @@ func (s *State) Conclude(c *Census, now Time) (out Outcome) {
 // takeNote keeps what the peer's own votes will say of this census, whatever level comes of it.
 func (s *State) takeNote(c *Census, now Time) {
 	s.noteLarge(c, now)
-	s.forgoFences(c)
+	s.forgoFences()
 	c.over = true
 	for _, v := range c.voters[:c.asked] {
 		if st := s.find(v.Member); st != nil && v.Vote != (Vote{}) {

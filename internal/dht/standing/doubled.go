@@ -24,6 +24,7 @@ func (s *State) MayBeDoubled(now Time, atLeast time.Duration) {
 	if !s.doubled.suspected || s.doubled.lasts != atLeast {
 		s.saveSoon()
 	}
+	s.forgetFences()
 	s.doubled = doubling{true, true, now.Running + atLeast, atLeast}
 }
 

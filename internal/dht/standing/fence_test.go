@@ -30,7 +30,7 @@ func (w *world) keepFences() {
 	}
 	said := map[*peer][]*peer{}
 	for _, p := range w.peers {
-		if p.fenced == nil || p.asOf != p.breaks || p.startedAt == w.clock(p) {
+		if p.fenced == nil || p.asOf != p.breaks {
 			p.fenced, p.passes, p.asOf = map[*peer]bool{}, map[*peer]bool{}, p.breaks
 		}
 		if p.knew == nil {
@@ -159,6 +159,57 @@ func TestAThirdOfALargeNetworkIsFencedByItsFlanks(t *testing.T) {
 	long.Test(t)
 	if stuck, all := loseFiveOfEach(t, 15); stuck > 0 {
 		t.Errorf("%d of %d ranges save nothing", stuck, all)
+	}
+}
+
+// leaveTable returns one of 101 members, after some have left its table. Ranks go from the table's one end.
+func leaveTable(t *testing.T, lost func(rank int) bool) *peer {
+	w := newWorld(t, 101, 1)
+	p := w.ring[50]
+	from := p.search(p.self.Pos + 1<<63)
+	for rank := range w.ring {
+		if q := w.ring[(from+rank)%len(w.ring)]; q != p && lost(rank) {
+			q.asleep = true
+			w.evict(p, q)
+		}
+	}
+	return p
+}
+
+// A neighbour's table may lack this one's far end, and have members of its own side instead.
+func TestThoseAtATablesEndMakeNoFence(t *testing.T) {
+	for name, c := range map[string]struct {
+		from  int
+		fence bool
+	}{"spread evenly": {0, true}, "sparing one end": {20, false}} {
+		p := leaveTable(t, func(rank int) bool {
+			return rank >= c.from && (rank-c.from)*35/(101-c.from) != (rank-c.from+1)*35/(101-c.from)
+		})
+		if got := p.outweighsNeighbours(); got != c.fence {
+			t.Errorf("with 35 lost, %s, it fences: %t", name, got)
+		}
+	}
+}
+
+func TestAFenceOutlastsARestartButNoCopyOrReturn(t *testing.T) {
+	w := newWorld(t, 12, 1)
+	p, lost := w.peers[0], w.peers[1]
+	fences := func(disk Saved) bool {
+		p.disk = disk
+		w.restart(p)
+		w.census(p)
+		return len(p.Fenced(w.now.Elapsed)) > 0
+	}
+	lost.asleep = true
+	w.run(time.Minute)
+	disk := p.disk
+	copied := disk
+	if copied.Doubled = true; fences(copied) || !fences(disk) {
+		t.Fatal("a copy has the fence, or a restart has not")
+	}
+	w.admit(p, lost)
+	if !p.Unsaved() {
+		t.Error("the end of the fence can wait for the disk")
 	}
 }
 

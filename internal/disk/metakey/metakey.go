@@ -37,8 +37,6 @@ const (
 	ReplicaBroken = "replica/broken"
 	// ReplicaWaited has each one's two Waits, likewise.
 	ReplicaWaited = "replica/waited"
-	// ReplicaFences has the tags of the members that its re-formed sets have seen fenced.
-	ReplicaFences = "replica/fences"
 	// ReplicaVotes has what each one holds for its voters. Tables of store versions up to 3 have none.
 	ReplicaVotes = "replica/votes"
 	Companions   = "replica/companions"
