@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -102,15 +103,53 @@ func TestOneFlankGivesNoFence(t *testing.T) {
 	})
 }
 
-// Their successors cannot tell the range from one that lies beyond a cut along the ring.
-func TestKnownBugARangeThatLosesAllItsHoldersSavesNothingInALargeNetwork(t *testing.T) {
+// loseNeighbours kills the first members of the word's range.
+func (w *world) loseNeighbours(lost []*device) {
+	w.start()
+	w.publish(1)
+	time.Sleep(2 * due)
+	for _, d := range lost {
+		d.host.Unplug()
+	}
+}
+
+// The voters that kept no copy know which set has to be fenced.
+func TestARangeThatLosesAllItsHoldersSavesUnderTheFlag(t *testing.T) {
+	for _, lost := range []int{7, 8} {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			inShrunkenNetwork(t, 28, func(w *world, near []*device) {
+				w.loseNeighbours(near[:lost])
+				later := w.saveWithin(fencedWithin)
+				time.Sleep(due)
+				if found, partial := w.search(w.reader, word); !partial || !slices.Contains(found, later) {
+					w.Errorf("found %d posts (partial: %t)", len(found), partial)
+				}
+			})
+		})
+	}
+}
+
+func TestAllHoldersBeyondACutHideNoPostThatIsSavedWithoutThem(t *testing.T) {
 	inShrunkenNetwork(t, 28, func(w *world, near []*device) {
 		w.start()
-		w.publish(1)
+		earlier := w.publish(1)[0]
 		time.Sleep(2 * due)
-		for _, d := range near[:7] {
-			d.host.Unplug()
-		}
+		heal := w.net.Cut(addresses(near[:7]...), append(addresses(near[7:]...), addresses(w.writer, w.reader)...))
+		later := w.saveWithin(fencedWithin)
+		time.Sleep(due)
+		w.expectFoundOrFlagged(near[0], later, due)
+		w.expectFoundOrFlagged(w.reader, earlier, due)
+
+		heal()
+		w.expectFoundOrFlagged(near[0], later, 3*due)
+		w.expect([]string{later, earlier})
+	})
+}
+
+// Their successors cannot tell the range from one that lies beyond a cut along the ring.
+func TestKnownBugARangeThatLosesAllItsVotersSavesNothingInALargeNetwork(t *testing.T) {
+	inShrunkenNetwork(t, 32, func(w *world, near []*device) {
+		w.loseNeighbours(near[:ring.Voters])
 		knownbug.Always(w.T, func() error {
 			_, err := w.trySaveWithin(fencedWithin)
 			return err
@@ -181,19 +220,49 @@ func TestAFenceOutlastsRestartsInTurn(t *testing.T) {
 	})
 }
 
-// Nobody is left whose word counts for another, since each may have started from an old disk.
-func TestKnownBugARestartOfAllEndsARangesFences(t *testing.T) {
+func TestAFenceOutlastsARestartOfAll(t *testing.T) {
 	inShrunkenNetwork(t, 24, func(w *world, near []*device) {
-		w.start()
-		w.publish(1)
-		time.Sleep(2 * due)
-		for _, d := range near[:5] {
-			d.host.Unplug()
-		}
+		w.loseNeighbours(near[:5])
 		w.saveWithin(fencedWithin)
 		for _, d := range near[5:] {
 			w.restart(d)
 		}
+		w.saveWithin(fencedWithin)
+	})
+}
+
+// Those who knew the five are replaced one by one by members that slept through the loss, and have no flank to ask.
+func TestAFenceOutlastsAllWhoSawTheLoss(t *testing.T) {
+	inShrunkenNetwork(t, 24, func(w *world, near []*device) {
+		witnesses, sleepers := near[5:10], near[10:15]
+		w.corrupt(near[15:], keepFencesSecret())
+		w.start()
+		w.publish(1)
+		setState(sleepers, simnet.Asleep)
+		time.Sleep(time.Minute)
+		for _, d := range near[:5] {
+			d.host.Unplug()
+		}
+		w.saveWithin(fencedWithin)
+		setState(sleepers, simnet.Awake)
+		for _, d := range witnesses {
+			time.Sleep(3 * due)
+			d.host.Unplug()
+		}
+		time.Sleep(2 * due)
+		w.saveWithin(3 * due)
+	})
+}
+
+// Nobody is left whose word counts, and each may have slept through a return of the five.
+func TestKnownBugANapOfAllItsKeepersEndsARangesFences(t *testing.T) {
+	inShrunkenNetwork(t, 24, func(w *world, near []*device) {
+		w.corrupt(near[10:], keepFencesSecret())
+		w.loseNeighbours(near[:5])
+		w.saveWithin(fencedWithin)
+		setState(near[5:10], simnet.Asleep)
+		time.Sleep(3 * due)
+		setState(near[5:10], simnet.Awake)
 		knownbug.Always(w.T, func() error {
 			_, err := w.trySaveWithin(fencedWithin)
 			return err
