@@ -200,6 +200,8 @@ inline widen(omitted) {
 #define having(mask, b) (me.reach & me.listed & (has(bloc[0].mask, b) | has(bloc[1].mask, b) << 1 | \
 	has(bloc[2].mask, b) << 2 | has(bloc[3].mask, b) << 3 | has(bloc[BLOCS - 1].mask, b) << (BLOCS - 1)))
 #define unstruck   (having(counts, p) & ~having(struck, p) & ~me.struck)
+/* Voters that have yet to give p its first seat back it, though they give it no level. */
+#define awaiting   (has(COPIED, p) -> having(live, p) & ~having(counts, p) & ~having(evicted, p) & ~me.struck & ~returning & ~unsure : 0)
 #define seatingMe  (rule(SEATED_VOTES) -> unstruck & having(live, p) : me.reach & me.listed)
 #define promised(b) (has(earlier, b) && rule(VOTES_EXPIRE) -> backers : 0)
 #define freshVoters (rule(FRESH_VOTERS) -> me.fresh : 0)
@@ -218,7 +220,7 @@ inline survey() {
 		keeps[p] = having(counts, p) | answer & ~me.counts;
 		sides[p] = (rule(UNSTRUCK_SIDES) -> unstruck : answer) & ~returning & ~unsure;
 		whole = whole | (carries(seats) && !overruled) << p;
-		backed = backed | (most(sides[p] & me.counts, largest) || has(whole, p) ||
+		backed = backed | (most((sides[p] | awaiting) & me.counts, largest) || has(whole, p) ||
 			carries(keeps[p]) || !rule(BACKED_SIDES)) << p
 	}
 	for (p : 0 .. BLOCS - 1) {

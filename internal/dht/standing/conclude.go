@@ -107,7 +107,7 @@ func (s *State) takeNote(c *Census, now Time) {
 	if s.unsure = c.inconclusive(); s.unsure {
 		return
 	}
-	s.backed = c.findsWhole() || c.hasSide(func(*voter) bool { return true })
+	s.backed = c.findsWhole() || c.hasSide(func(*voter) bool { return true }) || c.makesSide((*voter).backs)
 	s.rise.hear(c, now)
 	if s.doubled.suspected && s.tableIsEveryone(c) {
 		s.clearDoubling(c.began)

@@ -8,6 +8,12 @@ func (st *seat) awaitsFirstSeat() bool {
 	return st.live && !st.counts && st.cameAt != 0 && st.left == Time{}
 }
 
+// backs reports whether neither has struck the other, though it may have yet to seat the asker. That gives the asker
+// no level, but lets its vote count for those who have seated both.
+func (v *voter) backs() bool {
+	return v.sides() || v.FirstSeat && v.firm() && !v.Returning
+}
+
 // mayLearnSeats reports whether the peer remembers all that it has dropped within a day.
 func (s *State) mayLearnSeats() bool {
 	total, _ := s.size()

@@ -130,6 +130,8 @@ type Vote struct {
 	Full bool `cbor:"28,keyasint,omitzero"`
 	// Resigned says that the voter is not in its own table.
 	Resigned bool `cbor:"29,keyasint,omitzero"`
+	// FirstSeat says that the asker is entering, and that the voter has never evicted it.
+	FirstSeat bool `cbor:"30,keyasint,omitzero"`
 }
 
 // Vote answers another peer's census.
@@ -144,7 +146,7 @@ func (s *State) Vote(asker Member, motions []Motion, now Time) Vote {
 	fresh := false
 	if st := s.find(asker); st != nil {
 		fresh, st.sharedAt = st.fresh(now), max(st.sharedAt, now.Unix)
-		v.AdmittedAt = st.admittedAt
+		v.AdmittedAt, v.FirstSeat = st.admittedAt, st.awaitsFirstSeat() && s.mayLearnSeats()
 		s.active(st, now)
 		if st.seenAt = now.Elapsed; v.Seat == Seated {
 			st.votedAt = now.Running

@@ -48,6 +48,22 @@ func TestABareMajorityCopiesTheSeatsThatSomeLack(t *testing.T) {
 	}
 }
 
+// Two are too few to copy a seat from, and they need the newcomer's vote for a majority of their own baseline.
+func TestANewcomerThatFewHaveSeatedVotesForThose(t *testing.T) {
+	w := newWorld(t, 17, 1)
+	survivors := slices.Clone(w.peers[:10])
+	joined := w.join(w.peers[0], 3)
+	for _, p := range w.peers {
+		w.admit(p, joined...)
+	}
+	w.census(joined...)
+	w.census(survivors[:2]...)
+	w.expectBaseline(20, survivors[:2]...)
+	nap(slices.Concat(w.peers[10:17], joined[1:]), true)
+	w.run(time.Minute)
+	w.expect(Split, survivors...)
+}
+
 // Nobody has a seat to copy, and the silent may have been seated elsewhere.
 func TestKnownBugElevenOfTwentyAreCutOffIfFewWereSeated(t *testing.T) {
 	knownbug.Always(t, func() error { return loseNineOfTwenty(t, 8*time.Second, 0) })

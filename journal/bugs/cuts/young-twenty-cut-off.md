@@ -22,3 +22,17 @@ The model asks for half of the votes to be beyond doubt in fewer places than the
 **What is left.** 9 of the 24 runs, all up to 8 s, and 1 of 40 seeds of whole peers. There are too few seats to copy, and the founder cannot know that the silent have not been seated elsewhere. A peer that has restarted copies no seats for those whom it already listed, nor does one with a baseline of over 128.
 
 **Tests.** `TestABareMajorityCopiesTheSeatsThatSomeLack`, `TestElevenSurvivorsOfAYoungTwentyFindTheirMajority`, and the model's `COPY_A_SEAT`. `TestKnownBugElevenOfTwentyAreCutOffIfFewWereSeated` shows what is left.
+
+## A newcomer that only two had seated
+
+**Found by** that test of whole peers, on 1 of 100 seeds. Four survivors had baselines, and two of those had seated a certain newcomer. Two of ten are too few to copy from.
+The newcomer so found no majority, and said so in its votes. Those were then no use to the two, who needed all eleven.
+
+**Fix.** A voter says that it has yet to give the asker its first seat, and that backs the asker. The rule on backing is there against voters that have struck each other, and these have not. It gives the newcomer no level.
+The model holds with it in its six scenarios of crowds, with every crowd's seat open to copying.
+
+**Not taken.** Copying a seat from 28% of the voters that have a baseline. Among four, that is two liars.
+
+**Left.** On the states alone, losses at 8 s cut somebody off on 14 of 30 seeds, where it was 16, and those at 4 and 6 s as often as before.
+
+**Test.** `TestANewcomerThatFewHaveSeatedVotesForThose`.
