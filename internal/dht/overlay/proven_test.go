@@ -32,32 +32,24 @@ func TestAMadeUpMemberDrawsNoPageToAVictim(t *testing.T) {
 	long.Test(t)
 	simulate(t, 34, func(w *world) {
 		w.prepared(60, 0)
-		liar, others, drawn := w.peers[0], slices.Clone(w.peers[1:]), 0
-		var ghosts []*peer
-		for range 12 {
-			ghosts = append(ghosts, w.madeUpBy(liar))
-		}
-		time.Sleep(spreadTime)
-		for _, ghost := range ghosts {
+		for _, holder := range slices.Clone(w.peers[:12]) {
+			ghost := w.madeUpBy(holder) // as if it had filled its table from a liar's
 			conn := masked{w.device(false).host.Listen(), ghost.peer().Addr}
 			forger, err := transport.New(transport.Config{Conn: conn, Key: ghost.key, Network: w.rules.ID(), Agree: agree})
 			if err != nil {
 				t.Fatal(err)
 			}
-			if i := slices.IndexFunc(others, func(p *peer) bool { return p.Lists(ghost.peer()) }); i >= 0 {
-				holder, before := others[i], letterBytesSent(others[i])
-				serveTickets(holder)
-				ticketMethod.Tell(forger, holder.peer(), make([]byte, ticketBytes))
-				time.Sleep(5 * time.Second)
-				sent, got := forger.Stats().BytesSent[transport.Search], letterBytesSent(holder)-before
-				if drawn++; got > 3*sent {
-					t.Errorf("%d bytes drew %d", sent, got)
-				}
+			before := letterBytesSent(holder)
+			serveTickets(holder)
+			ticketMethod.Tell(forger, holder.peer(), make([]byte, ticketBytes))
+			time.Sleep(5 * time.Second)
+			if sent, got := forger.Stats().BytesSent[transport.Search], letterBytesSent(holder)-before; got > 3*sent {
+				t.Errorf("%d bytes drew %d", sent, got)
+			}
+			if !holder.Lists(ghost.peer()) {
+				t.Error("the made-up member is not listed, so nothing was tried")
 			}
 			forger.Close()
-		}
-		if drawn == 0 {
-			t.Error("nobody lists a made-up member, so nothing was tried")
 		}
 	})
 }
