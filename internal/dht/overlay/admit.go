@@ -41,6 +41,8 @@ type candidate struct {
 	*entry
 	asked chan struct{} // nil before it is asked; closed once it has answered or is slow
 	slow  bool
+	// newcomer says that it must answer however distant it is.
+	newcomer bool
 	// within is set if it was pushed. Anyone may have done that, so it is never admitted without an answer.
 	within *transport.Allowance
 }
@@ -158,10 +160,10 @@ func (o *Overlay) takeRecord(r Record, how delivery) {
 		return
 	}
 	delete(o.pending, r.Peer.ID)
-	if !o.needsProof(e) {
+	if newcomer := o.table.isNewcomer(e); !newcomer && !o.needsProof(e) {
 		o.admit(e)
-	} else if len(o.pending) < maxPending {
-		o.pending[r.Peer.ID] = &candidate{entry: e, within: how.allowance()}
+	} else if len(o.pending) < o.shareOf(maxPending, e) {
+		o.pending[r.Peer.ID] = &candidate{entry: e, newcomer: newcomer, within: how.allowance()}
 	}
 }
 
@@ -180,6 +182,21 @@ func (o *Overlay) needsProof(e *entry) bool {
 		return holder.Peer != e.Peer
 	}
 	return o.isNear(e.pos)
+}
+
+// isNewcomer reports whether e would be new, at its address, to a part of the table that has been filled. Filling takes
+// a partner's word, or a joiner would ping thousands.
+func (t *table) isNewcomer(e *entry) bool {
+	wasListed := t.departed(e.Peer.ID) != nil && t.gone[e.Peer.ID].Peer == e.Peer
+	return t.loaded && t.arc().Contains(e.pos) && t.at(e.pos) == nil && !wasListed
+}
+
+// shareOf returns the part of a limit that a candidate may fill. Replica sets wait for the near ones.
+func (o *Overlay) shareOf(limit int, e *entry) int {
+	if o.isNear(e.pos) {
+		return limit
+	}
+	return limit / 2
 }
 
 func (o *Overlay) isNear(pos ring.Position) bool { return o.table.rank(o.self.Pos, pos) < nearRanks }
@@ -233,8 +250,8 @@ func (o *Overlay) settle() {
 	o.forwardNews()
 }
 
-// askCandidates asks the nearest candidates for proof. Those that have ceased to be near in the
-// meantime are admitted if a partner named them, and otherwise left for a pull to bring.
+// askCandidates asks the nearest candidates for proof. One that has ceased to be near in the meantime, and is no
+// newcomer, is admitted if a partner named it, and otherwise left for a pull to bring.
 func (o *Overlay) askCandidates() {
 	nearestFirst := slices.SortedFunc(maps.Values(o.pending), func(a, b *candidate) int {
 		return cmp.Compare(distance(o.self.Pos, a.pos), distance(o.self.Pos, b.pos))
@@ -247,11 +264,11 @@ func (o *Overlay) askCandidates() {
 		}
 		switch {
 		case c.asked != nil:
-		case !o.needsProof(c.entry):
+		case !c.newcomer && !o.needsProof(c.entry):
 			if delete(o.pending, c.Peer.ID); c.within == nil {
 				o.admit(c.entry)
 			}
-		case o.gossip.proofs < maxProofs && hopeful[d] < nearRanks+nearRanks/4:
+		case o.gossip.proofs < o.shareOf(maxProofs, c.entry) && hopeful[d] < nearRanks+nearRanks/4:
 			o.gossip.proofs++
 			c.asked = make(chan struct{})
 			o.tasks.TryGo(func() { o.prove(c) })
@@ -302,7 +319,7 @@ func (o *Overlay) awaitCandidates(ctx context.Context) {
 	var asked []chan struct{}
 	o.mu.Lock()
 	for _, c := range o.pending {
-		if c.asked != nil {
+		if c.asked != nil && o.isNear(c.pos) {
 			asked = append(asked, c.asked)
 		}
 	}

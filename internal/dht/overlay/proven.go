@@ -9,7 +9,7 @@ import (
 )
 
 // MemberReceives reports whether the sender of a request, whose method Prompts, is a member that receives at that
-// address. Being listed does not show that, since a distant record is taken on one partner's word. So the first
+// address. Being listed does not show that, since a table is filled on one partner's word. So the first
 // such request of each member pays for a ping, and waits for it.
 func (o *Overlay) MemberReceives(request context.Context, from peerid.Peer) bool {
 	pos := o.Place(from)

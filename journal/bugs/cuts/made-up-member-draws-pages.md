@@ -12,6 +12,6 @@ From the list of known issues.
 
 **Cost.** One ping, and one round trip on one letter, for each pair of holder and contact. The lab's prepared networks start with all of them proven, so its figures do not show that.
 
-**Left.** The record is still listed, and routes can name it: `TestKnownBugAMadeUpMemberIsListedAtAVictimsAddress`.
+**Left.** The record was still listed, and routes could name it. [Now only a joiner lists it](../hostile-peers/made-up-member-spreads.md).
 
 **Test.** `TestAMadeUpMemberDrawsNoPageToAVictim`.
