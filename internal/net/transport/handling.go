@@ -26,8 +26,8 @@ func (h handlingTimes) move(code uint8, steps time.Duration) {
 	h[code] = min(max(allowed+steps*(allowed/handlingSteps+minHandlingStep), 0), maxHandling)
 }
 
-// isWriters reports whether c serves this peer's own write. A pull of another's must not wait longer, since a lease waits for it.
-func (c *call) isWriters() bool { return c.share == upload.Posting }
+// isWriters reports whether c writes or checks a record. A pull must not wait longer, since a lease waits for it.
+func (c *call) isWriters() bool { return c.share == upload.Posting || c.share == upload.Checking }
 
 // learnHandling follows the first answer to a call. The caller holds e.mu.
 func (e *Endpoint) learnHandling(c *call, f *frame) {

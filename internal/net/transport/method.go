@@ -48,6 +48,8 @@ type Method[Req, Rep any] struct {
 	Quick bool
 	// Stores says that answers come out of the share for storing, and Urgent that calls do, since they serve another's write.
 	Stores, Urgent bool
+	// Checks says that calls come out of the share for checking, since any writer can cause them.
+	Checks bool
 	// Copies says that answers come out of the share for copying.
 	Copies bool
 	// Leases says that a lease may depend on an answer. It is taken to, for a known peer, until Sort has said.
@@ -117,8 +119,12 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to peerid.Peer,
 }
 
 func (m Method[Req, Rep]) outgoing(request []byte) outgoing {
+	share := callShare(m.Class, m.Urgent)
+	if m.Checks {
+		share = upload.Checking
+	}
 	return outgoing{
-		code: m.Code, class: m.Class, share: callShare(m.Class, m.Urgent), replyBytes: m.ReplyBytes, stake: m.Stake,
+		code: m.Code, class: m.Class, share: share, replyBytes: m.ReplyBytes, stake: m.Stake,
 		needless: m.Needless,
 		within:   m.Within, token: m.Token, habitual: m.Habitual, exact: m.Exact, parity: m.Class == Search && !m.Spared,
 		request: request,

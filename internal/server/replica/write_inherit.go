@@ -105,7 +105,7 @@ func (r *Replica) inheritFromFellows(ctx context.Context, e *shard.Entry) {
 	ctx, cancel := context.WithTimeout(ctx, r.fellowPatience())
 	defer cancel()
 	method, fetch := wire.FetchMethod, wire.Fetch{Keys: []shard.Key{e.Key()}, Urgency: wire.Vital}
-	method.Class = transport.Publish
+	method.Class, method.Checks = transport.Publish, true
 	var asking sync.WaitGroup
 	for _, fellow := range r.RoleAt(e.Shard.Position()).Set {
 		if fellow.ID == r.self {

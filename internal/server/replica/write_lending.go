@@ -173,7 +173,9 @@ func (g *gate) lends(ctx context.Context, l *loan) bool {
 func (g *gate) isLentBy(ctx context.Context, lender peerid.Peer, l *loan) bool {
 	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
 	defer cancel()
-	answer, err := wire.LendMethod.Call(ctx, g.r.Endpoint, lender, wire.Request[wire.Lend]{Body: l.Lend})
+	method := wire.LendMethod
+	method.Checks = true
+	answer, err := method.Call(ctx, g.r.Endpoint, lender, wire.Request[wire.Lend]{Body: l.Lend})
 	return err == nil && len(answer.Body) > 0
 }
 
