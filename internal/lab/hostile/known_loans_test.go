@@ -12,16 +12,17 @@ import (
 )
 
 func TestKnownBugAGatesReplicaWastesItsShareOfTheLoans(t *testing.T) {
-	simulate(t, 8, func(w *world) { knownbug.Always(w.T, func() error { return w.lendBesideLiars(1) }) })
+	simulate(t, apart, func(w *world) { knownbug.Always(w.T, func() error { return w.lendBesideLiars(1) }) })
 }
 
 func TestAnHonestGateLendsEverySlotOfAPeriod(t *testing.T) {
-	simulate(t, 8, func(w *world) { w.check(w.lendBesideLiars(0)) })
+	simulate(t, apart, func(w *world) { w.check(w.lendBesideLiars(0)) })
 }
 
 // lendBesideLiars has more posts wait for a late term than a period has slots.
 func (w *world) lendBesideLiars(liars int) error {
 	w.rules.Rate, w.rules.Period = ring.Replicas, time.Minute
+	w.barVisits(always)
 	w.plantFirstRelease(20, 0)
 	w.corrupt(w.replicas(w.writersGate())[:liars], shun(transport.ErrBusy, always, wire.LendMethod.Code))
 	w.start()

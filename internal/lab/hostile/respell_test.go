@@ -43,6 +43,24 @@ func (w *world) plantFirstRelease(kept, deleted int) (posts []*posting.Record) {
 	return posts
 }
 
+// apart is the fewest members among which no holder of the writer's shard need vote at its late term.
+const apart = overlay.RoutePeers + ring.Voters
+
+// barVisits leaves the migration to the loans, so that it lasts for some periods. It draws a ring on which repair
+// does not bring the posts to their late term either, so it comes before they are planted.
+func (w *world) barVisits(when func(anyCall) bool) {
+	isHolder := func(d *device) bool { return slices.Index(w.from(w.writersShard().Home), d) < overlay.RoutePeers }
+	for slices.ContainsFunc(w.from(lateHome())[:ring.Voters], isHolder) {
+		if w.rules.Nonce[0]++; w.rules.Nonce[0] == 0 {
+			w.Fatal("no ring keeps the two shards apart")
+		}
+	}
+	w.corruptSlowly(w.members, shun(transport.ErrBusy, when, wire.BringMethod.Code))
+	for _, d := range w.members {
+		d.rash = true
+	}
+}
+
 func (w *world) sleepToNextPeriod(early time.Duration) {
 	time.Sleep(time.Until(wire.PeriodEnd(wire.PeriodAt(time.Now(), w.rules.Period), w.rules.Period)) - early)
 }
@@ -84,8 +102,9 @@ func TestOldPostsGainTheirLateTermsWithoutTheirAuthorUnlessDeleted(t *testing.T)
 
 // The rate is so low that the holders which were upgraded leave before they are done.
 func TestOldPostsGainTheirLateTermsThoughTheirHoldersAreReplaced(t *testing.T) {
-	simulate(t, 16, func(w *world) {
+	simulate(t, apart, func(w *world) {
 		w.rules.Rate, w.rules.Period = 4, time.Minute
+		w.barVisits(always)
 		posts := w.plantFirstRelease(20, 0)
 		members := w.from(shard.Author(w.writer.author(), shard.Posts).Home)
 		for _, d := range members[overlay.RoutePeers:] {
@@ -118,8 +137,9 @@ func TestAnOldPostGainsItsLateTermsWhereItsAuthorsShardHasSplit(t *testing.T) {
 }
 
 func TestADeleteWinsOverTheNewerSpellingsAtAnyMoment(t *testing.T) {
-	simulate(t, 8, func(w *world) {
+	simulate(t, apart, func(w *world) {
 		w.rules.Period = time.Minute
+		w.barVisits(always)
 		posts := w.plantFirstRelease(20, 0)
 		w.start()
 		w.sleepToNextPeriod(0)
@@ -133,8 +153,9 @@ func TestADeleteWinsOverTheNewerSpellingsAtAnyMoment(t *testing.T) {
 }
 
 func TestTheNewerSpellingsLeaveAMemberTheWholeRate(t *testing.T) {
-	simulate(t, 8, func(w *world) {
+	simulate(t, apart, func(w *world) {
 		w.rules.Rate, w.rules.Period = 4, time.Minute
+		w.barVisits(always)
 		posts := w.plantFirstRelease(8, 0)
 		w.start()
 		for _, early := range []time.Duration{55 * time.Second, 3 * time.Second} {
@@ -233,8 +254,9 @@ func TestAGateLendsNothingToAStranger(t *testing.T) {
 func TestAStrangerCannotUseUpAGatesLoans(t *testing.T) {
 	for name, rate := range map[string]int{"its pace": 1000, "an author's slots": 2} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, 8, func(w *world) {
+			simulate(t, apart, func(w *world) {
 				w.rules.Rate, w.rules.Period = rate, time.Minute
+				w.barVisits(always)
 				posts := w.plantFirstRelease(2, 12)
 				w.start()
 				w.askForLoans(w.reader, posts[2:])

@@ -154,8 +154,9 @@ func TestARestoredPostPassesAPurgeByItsEpochAlone(t *testing.T) {
 }
 
 func TestAWordIsFlaggedWhileOldPostsGainItAsALateTerm(t *testing.T) {
-	simulate(t, 8, func(w *world) {
+	simulate(t, apart, func(w *world) {
 		w.rules.Rate, w.rules.Period = 4, time.Minute
+		w.barVisits(always)
 		posts := w.plantFirstRelease(8, 0)
 		w.start()
 		if found, partial := w.search(w.reader, "obrien"); !partial {
@@ -167,8 +168,9 @@ func TestAWordIsFlaggedWhileOldPostsGainItAsALateTerm(t *testing.T) {
 }
 
 func TestALateTermIsFlaggedThoughUnderThreeHoldersWereUpgraded(t *testing.T) {
-	simulate(t, 8, func(w *world) {
+	simulate(t, apart, func(w *world) {
 		w.rules.Rate, w.rules.Period = 4, time.Minute
+		w.barVisits(always)
 		posts := w.plantFirstRelease(8, 0)
 		for _, d := range w.replicas(w.writersShard())[2:] {
 			d.upgraded = false
@@ -184,9 +186,12 @@ func TestTwoLiarsNeitherShortenNorStallTheMigration(t *testing.T) {
 		t.Run(fmt.Sprint(said), func(t *testing.T) {
 			simulate(t, 24, func(w *world) {
 				w.rules.Rate, w.rules.Period = 4, time.Minute
+				w.barVisits(always)
 				posts := w.plantFirstRelease(8, 0)
 				w.corrupt(w.replicas(w.writersShard())[:2], []trick{
-					on(wire.MigratedMethod, func(call[ring.Position, ring.Position]) (ring.Position, error) { return said, nil }),
+					on(wire.MigratedMethod, func(call[ring.Position, wire.Migrated]) (wire.Migrated, error) {
+						return wire.Migrated{Reach: [...]ring.Position{said, said, said}}, nil
+					}),
 				})
 				w.start()
 				w.expectFlagUntilFound("obrien", len(posts), 8*time.Minute)

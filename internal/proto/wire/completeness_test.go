@@ -28,7 +28,8 @@ func TestNoLossPassesForAWholeCopy(t *testing.T) {
 		"no past":       {lease.History{}, unknown},
 	} {
 		is := wire.CompletenessOf(&c.history)
-		got := reading{is.IsWhole(), is.IsWholeFrom(time.Unix(date+1, 0)), is.IsWholeOrAccepted(), is.Waits()}
+		accepted := is.IsWhole() || is.HasLoss() && is.Gap().Kind == wire.GapAccepted
+		got := reading{is.IsWhole(), is.IsWholeFrom(time.Unix(date+1, 0)), accepted, is.Waits()}
 		if got != c.want || is.IsWholeFrom(time.Unix(date, 0)) != c.want.whole {
 			t.Errorf("%s: %+v", name, got)
 		}
