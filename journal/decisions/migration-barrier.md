@@ -34,6 +34,8 @@ An independent test then found both ends of the barrier wrong:
 The fifth release's stores begin no migration, unless they have work left from it. If they all did, three hostile neighbours anywhere could flag a whole network for good at its next upgrade.
 So a network that is upgraded again in the middle of the fifth release's migration is flagged only near those stores. The changelog says to let that finish.
 
+Later, visits [came first](../bugs/writes/migration-takes-many-periods.md), and the walk came to [carry losses](../bugs/searches/accepted-loss-ends-migration.md).
+
 ## The deleted post
 
 | Option | Verdict |

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
@@ -182,11 +183,35 @@ func (p *Publisher) Respell(ctx context.Context, entries []shard.Key) (done []sh
 	for _, i := range p.Rand.Perm(len(entries))[:min(len(entries), respelledAtOnce)] {
 		tried = append(tried, holding{key: entries[i]})
 	}
-	completed, _ := p.completeEach(ctx, tried, func(r *posting.Record) []shard.Term {
-		return append([]shard.Term{shard.From(r.Author, shard.Posts)}, shard.LateTermsOf(r)...)
-	})
+	completed, _ := p.completeEach(ctx, tried, withLateTerms)
 	for _, h := range completed {
 		done = append(done, h.key)
 	}
 	return done
+}
+
+func withLateTerms(r *posting.Record) []shard.Term {
+	return append([]shard.Term{shard.From(r.Author, shard.Posts)}, shard.LateTermsOf(r)...)
+}
+
+// SortBySpelling tells the stored posts that are saved under their late terms from those that may not be.
+func (p *Publisher) SortBySpelling(ctx context.Context, entries []shard.Key) (saved, lacking []shard.Key) {
+	var looks errgroup.Group
+	looks.SetLimit(completedAtOnce)
+	isSaved := make([]bool, len(entries))
+	for i, key := range entries {
+		looks.Go(func() error {
+			isSaved[i] = ctx.Err() == nil && p.isComplete(ctx, holding{key: key}, withLateTerms)
+			return nil
+		})
+	}
+	_ = looks.Wait() // none fails
+	for i, key := range entries {
+		if isSaved[i] {
+			saved = append(saved, key)
+		} else {
+			lacking = append(lacking, key)
+		}
+	}
+	return saved, lacking
 }

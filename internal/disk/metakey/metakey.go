@@ -3,7 +3,7 @@ package metakey
 
 // The folder and the peer.
 const (
-	// FolderMark has the last mark's name, a space, and when it was made.
+	// FolderMark has the last mark's name and identity, and then a line for each of the folder's signs.
 	FolderMark = "folder/mark"
 	// Self holds the peer's key beside its data, so that a peer that has lost the one is a stranger to the other.
 	Self     = "node/self"
@@ -76,6 +76,8 @@ const (
 	Migration = "replica/late-noted"
 	// OldPostsHeld lists, during the migration, the spans in which the store has all the old posts.
 	OldPostsHeld = "replica/old-posts-held"
+	// MigrationGap is what words may lack, while the migration is done but for ranges with a loss.
+	MigrationGap = "replica/migration-gap"
 )
 
 // A member's writes and searches. A key that ends in a slash is a prefix.

@@ -48,9 +48,6 @@ func (c Completeness) IsWholeFrom(t time.Time) bool {
 	return c.IsWhole() || !c.Waits() && c.gap.Until < t.Unix()
 }
 
-// IsWholeOrAccepted reports whether it lacks only what the operators have given up.
-func (c Completeness) IsWholeOrAccepted() bool { return c.known && c.gap.Kind <= GapAccepted }
-
 // Waits reports whether what it lacks may yet be brought or saved by others. A copy that has stopped waiting
 // goes on with a loss, so the opposite is not IsWhole.
 func (c Completeness) Waits() bool { return !c.known || c.gap.Kind == GapUnreachable }

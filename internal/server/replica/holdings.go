@@ -95,7 +95,7 @@ func (r *Replica) merge(w store.Writer, e *shard.Entry, m *merged) error {
 		return err
 	}
 	_, value := e.Encode()
-	if !m.bulk || r.migration.isNewcomer() {
+	if !m.bulk || r.inheritsCards(e.Shard.Position()) {
 		owed, err := r.oweCard(w, e)
 		if err != nil {
 			return err

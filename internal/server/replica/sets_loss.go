@@ -88,13 +88,18 @@ func (l *leasing) heedReturners(s *stretch, present []lease.Present) {
 	}
 }
 
-// gapIn returns the gap that a shard's pages name, unless that is a loss from before all of its posts.
+// gapIn returns the gap that a shard's pages name.
 func (role Role) gapIn(s shard.Shard) wire.Gap {
 	gap := role.Copy.Gap()
 	if gap.Kind != wire.NoGap {
 		gap.Until = max(gap.Until, role.grownTo)
 	}
-	if !role.Copy.Waits() && s.IsLane() && s.Range.Start > posting.OrderAt(time.Unix(gap.Until+1, 0)) {
+	return gapOfShard(gap, s)
+}
+
+// gapOfShard leaves out a loss from before all of a shard's posts.
+func gapOfShard(gap wire.Gap, s shard.Shard) wire.Gap {
+	if gap.Kind != wire.GapUnreachable && s.IsLane() && s.Range.Start > posting.OrderAt(time.Unix(gap.Until+1, 0)) {
 		return wire.Gap{}
 	}
 	return gap

@@ -22,7 +22,7 @@ func (r *Replica) oweCard(w store.Writer, e *shard.Entry) (owed bool, err error)
 	})
 	s := r.table.Load().at(e.Shard.Home)
 	// A newcomer to a migration may copy a post that has no card yet before it is a replica, and is later asked as one.
-	if !first || s == nil || !s.Named.Replicas().Has(r.self) && !r.migration.isNewcomer() {
+	if !first || s == nil || !s.Named.Replicas().Has(r.self) && !r.inheritsCards(e.Shard.Home) {
 		return false, nil
 	}
 	return true, r.Courier.OweCard(w, e.Record.Card(), max(s.Named.Replicas().Rank(r.self), 0))

@@ -14,6 +14,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/metakey"
 	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // Earlier releases gave a post fewer terms. During the migration, whoever holds such a post in its author's shard takes
@@ -43,11 +44,18 @@ func (n notes) has(tx store.Reader, entry shard.Key) bool {
 	return tx.Get(store.Meta, n.of(entry)) != nil
 }
 
-func (n notes) any(tx store.Reader) bool {
-	for range store.Under(tx, store.Meta, []byte(n)) {
-		return true
-	}
-	return false
+func (n notes) anyBetween(tx store.Reader, from, to shard.Key) (found bool) {
+	tx.Ascend(store.Meta, n.of(from), append(n.of(to), 0), func(_, _ []byte) bool {
+		found = true
+		return false
+	})
+	return found
+}
+
+func (n notes) anyIn(tx store.Reader, parts spans) bool {
+	return slices.ContainsFunc(parts, func(s span) bool {
+		return n.anyBetween(tx, shard.KeyAt(s.Lo, posting.ID{}), lastKeyAt(s.Hi))
+	})
 }
 
 func (n notes) put(w store.Writer, entries []shard.Key) (err error) {
@@ -103,21 +111,22 @@ func (r *Replica) noteOldPosts() error {
 	if err := cmp.Or(err, r.inBatches(old, lateNotes.put)); err != nil {
 		return err
 	}
-	r.migration.late.Raise()
+	r.migration.wakeForLateNotes()
 	return r.Store.Update(markMigrating)
 }
 
-// addLateTerms makes one try at some posts, and returns those that need no other. A gate lends nothing while an author
-// uses the whole rate, or while the author's shard is flagged. So once loans get no further, the posts go by visits,
-// whose replicas copy what three holders show.
-func (r *Replica) addLateTerms(ctx context.Context, keys []shard.Key) (done []shard.Key) {
-	if done = r.Courier.Respell(ctx, keys); len(done) > 0 || ctx.Err() != nil {
-		return done
-	}
+// bringToLateTerms takes some posts there by visits, and returns those that need nothing more. Replicas copy only
+// what three holders show, so a post that fewer have is left to the loans, which are as slow as the author's rate.
+func (r *Replica) bringToLateTerms(ctx context.Context, keys []shard.Key) (done []shard.Key) {
+	settled := r.lostAtWorst(wire.GapLost).plus(*r.migration.held.Load()...) // elsewhere a delete may be on its way
+	done, lacking := r.Courier.SortBySpelling(ctx, slices.DeleteFunc(keys, func(key shard.Key) bool {
+		at, _ := shard.SplitKey(key[:])
+		return !settled.overlaps(span{Lo: at, Hi: at})
+	}))
 	var copies []shard.Entry
 	var all spans
 	homes := map[shard.Key]spans{}
-	for _, key := range keys {
+	for _, key := range lacking {
 		value, _ := r.stored(key)
 		if e, err := shard.Decode(key[:], value); err == nil && hasLateTerms(&e) {
 			for _, term := range shard.LateTermsOf(e.Record) {
@@ -127,32 +136,48 @@ func (r *Replica) addLateTerms(ctx context.Context, keys []shard.Key) (done []sh
 			}
 		}
 	}
-	if r.refile(copies) != nil {
-		return nil
+	for batch := range slices.Chunk(copies, checkedAtOnce) {
+		r.findDeletes(ctx, batch) // a child may have one that its home lacks
 	}
-	t := r.newTour(true)
-	visited := t.pass(all)
-	for began := time.Now(); len(visited.pending) > 0 && time.Since(began) < resultKept && async.Sleep(ctx, beat); {
-		visited = t.pass(all)
+	if len(all) == 0 || r.refile(copies) != nil {
+		return done
 	}
-	return slices.DeleteFunc(keys, func(key shard.Key) bool {
-		return homes[key] == nil || len(homes[key].minus(visited.held...)) > 0
-	})
+	left := r.showUntilTaken(ctx, all)
+	for _, key := range lacking {
+		if homes[key] != nil && len(homes[key].within(left)) == 0 {
+			done = append(done, key)
+		}
+	}
+	return done
+}
+
+// showUntilTaken visits the replicas of some homes for a while, and returns those where they still lack something.
+func (r *Replica) showUntilTaken(ctx context.Context, homes spans) (left spans) {
+	// A replica keeps few visits of one peer, so each set gets one for all of its homes.
+	around, t := spans{{Lo: homes[0].Lo, Hi: homes[len(homes)-1].Hi}}, r.newTour(true)
+	for began := time.Now(); ; {
+		visited := t.pass(around)
+		homes = homes.minus(visited.held...)
+		if len(homes) == 0 || time.Since(began) > resultKept || !async.Sleep(ctx, beat) {
+			return homes
+		}
+		if len(homes.within(visited.pending)) == 0 {
+			t = r.newTour(true) // other holders may have shown the same since
+		}
+	}
 }
 
 // keepOldPosts keeps copies, with notes of the work that the posts of earlier releases among them bring.
 func (r *Replica) keepOldPosts(entries []shard.Entry, bulk bool) error {
 	var late []shard.Key
 	for i := range entries {
-		// One that comes once all the old posts are here is none of them, and must not prolong the migration.
-		e, at := &entries[i], entries[i].Shard.Position()
-		if r.migration.active.Load() && hasLateTerms(e) && !r.migration.hasOldPostsOf(span{Lo: at, Hi: at}) {
+		if e := &entries[i]; r.migration.mayBeOld(e.Shard.Position()) && hasLateTerms(e) {
 			late = append(late, e.Key())
 		}
 	}
 	unchecked := r.findDeletes(r.ctx, entries)
 	if len(late)+len(unchecked) > 0 {
-		defer r.migration.late.Raise()
+		defer r.migration.wakeForLateNotes()
 		defer r.migration.unchecked.Raise()
 	}
 	return r.keepIf(entries, bulk, func(w store.Writer) error {
@@ -212,12 +237,7 @@ func (r *Replica) checkKept(ctx context.Context, keys []shard.Key) (done []shard
 
 // hasUnchecked reports whether a shard has such a copy between two IDs.
 func (r *Replica) hasUnchecked(at ring.Position, low, high posting.ID) bool {
-	return store.Peek(r.Store, func(tx store.Reader) (found bool) {
-		from, to := uncheckedNotes.of(shard.KeyAt(at, low)), uncheckedNotes.of(shard.KeyAt(at, high))
-		tx.Ascend(store.Meta, from, append(to, 0), func(_, _ []byte) bool {
-			found = true
-			return false
-		})
-		return found
+	return store.Peek(r.Store, func(tx store.Reader) bool {
+		return uncheckedNotes.anyBetween(tx, shard.KeyAt(at, low), shard.KeyAt(at, high))
 	})
 }
