@@ -14,13 +14,8 @@ import (
 // A post's signature does not show that it was admitted, or that it has not been deleted. So an ID from a log or a tip
 // is only a hint, and the stream gives what an ordinary read then finds. A false hint costs reads and nothing else.
 
-const (
-	// maxHints are kept apart. More are taken for a gap in the logs.
-	maxHints = 4096
-	// A crowd's streams look for hints hintsPerBeat times as often as they read a page of a pass, and for as many times
-	// fewer posts.
-	hintsPerBeat = 10
-)
+// maxHints are kept apart. More are taken for a gap in the logs.
+const maxHints = 4096
 
 // logState is what a stream's subscriptions can tell it.
 type logState struct {
@@ -139,9 +134,7 @@ func (w *watch) dueHints(now time.Time, below posting.ID) (ids []posting.ID) {
 func (w *watch) lookForHints(now time.Time, below posting.ID) {
 	most := min(w.long.size(), w.short.size())
 	if w.crowded {
-		most = min(most, api.MaxLimit/hintsPerBeat)
-		isBeat := !now.Before(w.nextHints)
-		if w.nextHints = now.Add(w.untilBeat(now, hintsPerBeat)); !isBeat {
+		if most = min(most, api.MaxLimit/hintsPerBeat); !w.isOnBeat(hintsPerBeat) {
 			return
 		}
 	}

@@ -64,8 +64,7 @@ func (w *watch) passOn(now, asked time.Time, reached posting.ID) {
 	isDue := !now.Before(w.nextPage)
 	if w.sparesReplicas() {
 		// Even the first page waits for a beat, since a whole crowd may begin at once, and for what relays hold.
-		isDue = isDue && now.Sub(w.nextPage) < w.untilBeat(w.nextPage, 1) && now.Sub(w.pass.began) > pageEvery
-		w.nextPage = now.Add(w.untilBeat(now, 1))
+		isDue = isDue && w.isOnBeat(1) && now.Sub(w.pass.began) > pageEvery
 	}
 	if q, more := w.restOfPass(); more && isDue {
 		f := w.read(q)
@@ -74,7 +73,7 @@ func (w *watch) passOn(now, asked time.Time, reached posting.ID) {
 		if w.pageFailures = (w.pageFailures + 1) * btoi(!f.sure()); f.sure() {
 			w.pass.floor = f.floor
 		}
-		w.nextPage = later(w.nextPage, now.Add(pause))
+		w.nextPage = now.Add(pause)
 	}
 	if _, more := w.restOfPass(); !more {
 		w.pass, w.passedAt, w.pageFailures = nil, w.pass.began, 0

@@ -33,9 +33,6 @@ const (
 	mostHeld, mostGiven = 1000, 32_000
 	// faltersAfter failures in a row are reported. One costs nothing but a turn.
 	faltersAfter = 2
-	// A query has at least fewestRelays, and two for every three followers. So if each of those lets pausePerRelay
-	// pass for each, the replicas get under two pages a second from a crowd of any size.
-	fewestRelays, pausePerRelay = 12, time.Second
 )
 
 // watch decides what a live search reads and says. It reads the time only through now, and reaches the network only through find.
@@ -66,8 +63,8 @@ type watch struct {
 	opened bool
 	// crowded says that the query has relays. Whatever else it reads is then paced, or its followers would swamp the
 	// replicas.
-	crowded    bool
-	relayCount int
+	crowded bool
+	beats   beats
 	// sampling says that a catch-up fell short, and that the head has been all new ever since.
 	sampling bool
 	// slow says that turns are far apart, so that the head is a long page, which spares most catch-ups.
@@ -90,8 +87,8 @@ type watch struct {
 	passedAt time.Time
 
 	// lookedAt is when it last had a catch-up from relays.
-	lookedAt, nextCatchUp, nextPage, nextHints time.Time
-	headFailures, pageFailures, hintFailures   int
+	lookedAt, nextCatchUp, nextPage          time.Time
+	headFailures, pageFailures, hintFailures int
 	// behindSince is when the first turn began that has not read its head and catch-up yet, if there is one.
 	behindSince time.Time
 	// inLine is how long it has waited for upload since it was last known to have all the news. For a stream of many
@@ -250,7 +247,8 @@ func (w *watch) readHead(now time.Time) (reached posting.ID, asked time.Time, ok
 	}
 	w.inLine, w.headTook = 0, w.readFor // what a catch-up waits counts, since the head grows old meanwhile
 	reached, w.crowded, w.sampling = head.floor, head.relayed, w.sampling && overtaken
-	w.relayCount, w.missed = head.relayCount, w.missed && reached.Compare(w.horizon) > 0
+	w.missed = w.missed && reached.Compare(w.horizon) > 0
+	w.beats.advance(now, head.relayCount)
 	if !w.sampling && (reached.Compare(w.settled) > 0 || w.needsLongPage(reached)) {
 		if !overtaken && now.Before(w.nextCatchUp) {
 			return reached, asked, true
@@ -346,14 +344,6 @@ func (w *watch) readDown(reached, low posting.ID) (_ posting.ID, ok bool) {
 }
 
 func (w *watch) sparesReplicas() bool { return w.crowded || w.sampling }
-
-// untilBeat is the time until a crowd's stream may next read from the replicas, if it does so some times in each of its
-// beats. Those go by each stream's own beginning, so that they do not come together.
-func (w *watch) untilBeat(now time.Time, times int) time.Duration {
-	beat := time.Duration(max(w.relayCount, fewestRelays)) * pausePerRelay / time.Duration(times)
-	offset := beat / 1000 * time.Duration(w.began.Order()%1000) // a flare's followers all begin within a minute
-	return beat - (now.Sub(w.began.Time()).Abs()+offset)%beat
-}
 
 func (w *watch) read(q quest) finding {
 	w.ownUpIfOverdue()
