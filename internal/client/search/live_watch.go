@@ -42,6 +42,8 @@ type watch struct {
 	postOf func(*posting.Record) api.Post
 	// stalls, if set, says in the middle of a turn that the stream falters.
 	stalls func()
+	// age, if set, returns how long the stream has run by this device's own clock, which no correction moves.
+	age func() time.Duration
 
 	// given has the IDs that were given, with false for those that were then deleted.
 	given map[posting.ID]bool
@@ -61,6 +63,8 @@ type watch struct {
 	// began is when the stream did, and opened says that it has had a sure head.
 	began  posting.ID
 	opened bool
+	// turnedAt is when the last turn began.
+	turnedAt time.Time
 	// crowded says that the query has relays. Whatever else it reads is then paced, or its followers would swamp the
 	// replicas.
 	crowded bool
@@ -136,6 +140,7 @@ func (w *watch) resume(since time.Time) {
 
 func (w *watch) turn() (t turn) {
 	now := w.now()
+	w.noteTime(now)
 	t.pause = turnEvery
 	if w.needsHead(now) {
 		t = w.turnWithHead(now)
@@ -155,6 +160,15 @@ func (w *watch) turn() (t turn) {
 	}
 	w.inLine, w.headTook = w.inLine+w.headTook, 0 // its first shards were read that long ago
 	return t
+}
+
+// noteTime takes back what a clock that was fast has settled or put off.
+func (w *watch) noteTime(now time.Time) {
+	if now.Before(w.turnedAt.Add(-turnEvery)) {
+		w.settled, w.doubtedAt = w.horizon, now
+		w.lookedAt, w.nextCatchUp, w.nextPage = time.Time{}, time.Time{}, time.Time{}
+	}
+	w.turnedAt = now
 }
 
 // needsHead reports whether a turn must read the head, since hints alone will not do.
@@ -272,6 +286,9 @@ func (w *watch) open(head finding, q quest) finding {
 	if w.opened = head.sure(); !w.opened {
 		head.results = opening
 	} else if next != nil {
+		if w.age != nil { // the network's time may have been unknown then
+			w.began = posting.FirstAt(posting.OrderAt(w.now().Add(-w.age())))
+		}
 		// What was posted while the stream could not open is news, however much it is.
 		w.horizon = higher(w.horizon, lower(next.Next(), w.began))
 		w.settled, w.remembered = w.horizon, w.horizon
