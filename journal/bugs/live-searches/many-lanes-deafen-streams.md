@@ -35,6 +35,4 @@ By reading, a stream whose map still gives a cooled word over four lanes reads i
 
 A relay's list holds 160 deletes and 640 late posts, and a follower takes one every 2 s, for the last 8 s. Above 20 deletes a second it therefore says `skipped`, and above 80 it misses some. Late posts do the same above 80 and 320. Those figures are computed.
 
-`TestACrowdOfFollowersHearsOfLatePostsAndDeletesBelowWhatRelaysHold` had failed once in 19 runs. It passed on 20 seeds before this change, so that failure is not traced.
-
 **Tests.** `TestAStreamGivesLatePostsAndDeletesAmongManyLanes` and `TestACrowdHearsOfLatePostsAndDeletesAmongManyLanes` fail without the fix. `TestOnePeersWordIsGoodForFewLanesAndOwnsUpToTheRest` has the liars.

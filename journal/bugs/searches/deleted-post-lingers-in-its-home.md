@@ -20,3 +20,4 @@ A flagged answer was meant to leave out the posts of a range whose child it had 
 **Left.** If no holder or contact that answers knows of the child, the post shows, as it does beyond a cut. No test has lanes that only a contact names.
 
 **Test.** `TestAFlaggedAnswerShowsNoDeletedPostThatLingersInItsHome`. Four of its five cases fail without the fix.
+A tester showed the first way on processes, in 2 tries of 9. With the fix it showed in none of 5, which alone would prove little.
