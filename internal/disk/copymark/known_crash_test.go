@@ -2,23 +2,25 @@ package copymark_test
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
 )
 
-func TestKnownBugABackupOfTheSecondsBeforeACrashPassesForTheOriginal(t *testing.T) {
+// The mark is left alone, so no system shows a sign.
+func TestKnownBugAStoreOfTheSecondsBeforeACrashPassesForTheOriginal(t *testing.T) {
 	dir := t.TempDir()
 	start(t, dir)
-	st, err := store.Open(filepath.Join(dir, "store.db"), store.Options{})
+	path := filepath.Join(dir, "store.db")
+	st, err := store.Open(path, store.Options{})
 	check(t, err)
-	restore := backUp(t, dir)
+	backup, err := os.ReadFile(path)
+	check(t, err)
 	check(t, errors.Join(st.Update(putPost), st.Close())) // as in a crash, the mark is not renewed
-	time.Sleep(50 * time.Millisecond)                     // files' times are coarse
-	restore()
+	check(t, os.WriteFile(path, backup, 0o600))
 	knownbug.Always(t, func() error {
 		if !start(t, dir) {
 			return errors.New("a folder that has lost a write passes for the original")
