@@ -89,7 +89,7 @@ Measurements of earlier code: [post-cost](measurements/post-cost.md).
 - [repair](decisions/repair.md): what repair sends, and in what order.
 - [standbys](decisions/standbys.md): warm copies, or copies on demand.
 
-Also: [mark-by-inode](decisions/mark-by-inode.md), [failing-a-stop](decisions/failing-a-stop.md), [quorum-of-two-machines](decisions/quorum-of-two-machines.md), [moved-or-restored](decisions/moved-or-restored.md), [snapshots-nobody-can-notice](decisions/snapshots-nobody-can-notice.md), [second-network](decisions/second-network.md), [restoring](decisions/restoring.md), [census-cost](decisions/census-cost.md), [blackouts](decisions/blackouts.md), [nights](decisions/nights.md), [slow-disks](decisions/slow-disks.md), [rare-stalls](decisions/rare-stalls.md).
+Also: [what-cannot-be-fixed](decisions/what-cannot-be-fixed.md), [mark-by-inode](decisions/mark-by-inode.md), [failing-a-stop](decisions/failing-a-stop.md), [quorum-of-two-machines](decisions/quorum-of-two-machines.md), [moved-or-restored](decisions/moved-or-restored.md), [snapshots-nobody-can-notice](decisions/snapshots-nobody-can-notice.md), [second-network](decisions/second-network.md), [restoring](decisions/restoring.md), [census-cost](decisions/census-cost.md), [blackouts](decisions/blackouts.md), [nights](decisions/nights.md), [slow-disks](decisions/slow-disks.md), [rare-stalls](decisions/rare-stalls.md).
 
 ## Hostile peers
 

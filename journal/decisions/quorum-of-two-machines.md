@@ -18,3 +18,15 @@ Public networks take one member from each subnet, so nothing changes there.
 **Left.** Once they are evicted the set is one machine's, and saves. So does a set whose five replicas share a machine from the start: that looks like a trial. Any one replica's word that the set is on one machine is taken, or a liar could hold writes up.
 
 **Tests.** `TestThreePeersOnOneMachineAreNotAllThatSaveAPost`, `TestANetworkOnOnePrivateAddressSaves`.
+
+## Looked at again
+
+Sets that are all on one machine, in a network of several, are still open. Nothing was built, for these reasons.
+
+| Idea | Why not |
+|---|---|
+| Demand a copy on another machine whenever the table has one | Only replicas acknowledge. A lone other member among eleven is a replica of five ranges, so a post with a term in any of the other six would stay pending for good. |
+| Newcomers draw keys that break up a machine's runs | It needs no new rule, but one other member cannot be in more than five sets, wherever it lands. |
+| Take more than one replica's word that a set is on one machine | The writer asks that only when all who acknowledge share a machine, so they have one operator. |
+
+So a fix must change who is a replica, or keep a machine's further peers from storing. Both are rejected above, and the first is the one to try.

@@ -54,3 +54,13 @@ At first an accepted mark kept that sign, so any later loss of the range moved w
 **Left.** A closed founder cannot check who calls, and marks nothing. Its old invitations are refused, so nobody joins it unawares.
 
 **Tests.** `TestAFoundersMarkCoversWhatTheFirstNetworkSavesLater` and `TestNewcomersToAFoundersSecondNetworkFlagTheirAnswers`.
+
+## Looked at again
+
+The first whole answers before any old member calls are still open. Nothing was built, for these reasons.
+
+| Idea | Why not |
+|---|---|
+| Keep the network's id outside the folder, and refuse to found over it, or mark a loss | Deleting a trial's folder and starting again leaves the same note and the same command. Every second trial would be refused or flagged. A new machine or container has no note anyway. |
+| Heed late calls that show the old founder's signed record for this address | A stranger can found a network whose founder names any address. One could then flag a network of any age. |
+| Heed late calls on the operator's word | An operator who has read `other_network` can already do better, and join the first network. |

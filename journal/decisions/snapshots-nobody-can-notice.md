@@ -17,7 +17,7 @@ Each has a harmless twin: another past that leaves the same bits on every disk t
 |---|---|
 | More peers hold each stamp | In all three, nobody who is left could be reached between the snapshot and the fault. |
 | Distrust every restart | Every power cut would then flag answers, with nothing that could end the flag. |
-| A counter in the hardware | A virtual machine's goes back with its snapshot. |
+| A counter in the hardware | A virtual machine's goes back with its snapshot. Its generation id does not, and [is read](what-cannot-be-fixed.md#a-machines-generation) where Linux shows it. |
 | The author offers the post again | It mends the loss where the author's device has not gone back. In these it has, is gone, or cannot be reached. |
 | **The operator says so** | Chosen. Deleting the `mark-` file after a restore makes the folder a backup, and known backups flag all three cases. |
 

@@ -83,6 +83,7 @@ func isOriginal(dir string, st store.Store) (bool, error) {
 	if err != nil || isNew || mark == "" {
 		return isNew, err
 	}
+	mark, noted, _ := strings.Cut(mark, "\n")
 	name, rest, _ := strings.Cut(mark, " ")
 	look := describe
 	if !strings.Contains(rest, " ") {
@@ -92,7 +93,7 @@ func isOriginal(dir string, st store.Store) (bool, error) {
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		return false, nil
 	}
-	return found == mark, err
+	return found == mark && !signsOf(dir, name).contradict(noted), err
 }
 
 // create makes a mark that outlasts a loss of power, and describes it.
@@ -102,10 +103,12 @@ func create(dir, name string) (string, error) {
 		return "", err
 	}
 	_ = f.Chmod(0o644) // for the peer's user, if root has marked its folder; some file systems have no modes
+	signs := prime(f)
 	if err := errors.Join(f.Sync(), f.Close(), store.SyncDir(dir)); err != nil {
 		return "", err
 	}
-	return describe(dir, name)
+	mark, err := describe(dir, name)
+	return mark + signs.String(), err
 }
 
 func describe(dir, name string) (string, error) {

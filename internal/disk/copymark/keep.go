@@ -9,6 +9,7 @@ import (
 )
 
 // A backup that is written over its own folder finds its mark still there, unless that has been replaced since.
+// Only some systems show signs of that.
 
 // RenewEvery is how far such a backup may lag behind a peer that has crashed, and pass for a restart.
 const RenewEvery = 5 * time.Second

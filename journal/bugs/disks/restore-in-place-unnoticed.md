@@ -10,6 +10,6 @@
 
 **Cost.** Three more syncs in every 5 s in which the store changes. A tool that copies a running peer's folder may find that the mark has vanished, which does no harm.
 
-**What is left.** A backup of the last 5 s before a crash, restored in place, is like [a snapshot](../../decisions/snapshots-nobody-can-notice.md).
+**What is left.** A backup of the last 5 s before a crash, restored in place, is like [a snapshot](../../decisions/snapshots-nobody-can-notice.md). Most of that was [fixed later](backup-of-the-seconds-before-a-crash.md).
 
 **Tests.** `TestABackupOfTheLastRunIsNoticedInItsOwnFolder` and `TestARunningPeersMarkIsRenewedOnlyAfterChanges`. On processes, all five now say `copied_folder`, and flag their answers.
