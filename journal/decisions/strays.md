@@ -41,5 +41,5 @@ That is dear for a phone. It falls on the few authors of a lost range, and on ma
 ## What is left
 
 - Searches by `from:`, fetches by id and exports still lack the strays, and name the gap.
-- If a post's author's shard and all of its words are lost, and only a word's holders return after the purge, it shows again.
-- A delete can miss a lost edit if the shard still has an older version, and is only flagged or has the loss in a child. A purge finds that.
+- If a post's author's shard and all of its words are lost, and only a word's holders return after the purge, it shows again until it is restored to its author's shard and meets the cutoff. We had thought that it stays. In two runs it showed for 36 and 38 s, under a flag or a named gap (`TestAPurgedPostThatReturnsWithItsWordsHoldersAloneIsDeleted`).
+- A delete can miss a lost edit if the shard still has an older version, and has the loss in a child. [Under a flag](../bugs/purges/delete-misses-an-edit-under-a-flag.md) it did too. A purge finds that.

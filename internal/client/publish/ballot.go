@@ -241,6 +241,7 @@ func decide(answers []ruling, record *posting.Record, period uint64, claim *post
 			}
 			r.finished, r.unattested = most(vouchesForFinish), r.recalled || most(saysUnattested)
 			r.seemsFinished = most(saysFinished)
+			r.inDoubt = slices.ContainsFunc(answers, func(a ruling) bool { return a.Body.InDoubt })
 			return r, true
 		}
 	}

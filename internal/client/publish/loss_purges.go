@@ -60,6 +60,11 @@ func (j *job) passesAnnouncement(begun posting.ID) (bool, error) {
 	return j.wasPublished(j.ctx, j.record, begun.IsLeap())
 }
 
+// followsLeap reports whether the job's post was taken after any purge that is lost in a leap's gap.
+func (j *job) followsLeap(leap posting.ID) bool {
+	return j.followsLoss || !j.Offline && !j.heardOfDoubt && uint64(j.Accepted) > leap.Until()
+}
+
 // exemptIfExposed comes before a post first goes out, in case its author's shard lacks a purge of its date.
 func (j *job) exemptIfExposed() error {
 	signer, signs := j.secretOf(j.record.Author)

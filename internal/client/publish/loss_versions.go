@@ -53,8 +53,9 @@ func (j *job) withStrays(r report) report {
 		return r
 	case !deletes:
 		content = shard.People
-	case errors.Is(r.err, errInDoubt):
-		if isOutdated, told := j.isOutdated(); !told {
+	case errors.Is(r.err, errInDoubt) || r.inDoubt:
+		// One that is admitted goes on beside flagged words, or a flag on every range would keep its post public.
+		if isOutdated, told := j.isOutdated(r.met); !told && !r.inDoubt {
 			return report{err: errAgain}
 		} else if isOutdated {
 			return j.seekVersions(r, nil)
@@ -80,8 +81,8 @@ func (j *job) withStrays(r report) report {
 
 // isOutdated reports whether a delete's post has an edit that the job does not know. Under a flag nothing less is
 // reason to ask the ring, since that waits for the flag's end.
-func (j *job) isOutdated() (is, told bool) {
-	formers, told := postsIn(j.Former), true
+func (j *job) isOutdated(shown []*posting.Record) (is, told bool) {
+	formers, told := append(postsIn(j.Former), shown...), true
 	for _, known := range formers { // the newest may never have left this device
 		trace, sure := j.traceOf(j.ctx, known)
 		isKnown := func(former *posting.Record) bool { return former.Revision == trace.Revision }

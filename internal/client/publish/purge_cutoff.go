@@ -125,7 +125,7 @@ func (j *job) meetCutoff(cutoff *posting.Record) {
 	if inRequest && purges && j.unlessDropped(func() error { return j.endIfUntold(cutoff.ID) }) != nil {
 		return
 	}
-	if _, signs := j.secretOf(j.record.Author); signs && cutoff.ID.IsLeap() && j.followsLoss {
+	if _, signs := j.secretOf(j.record.Author); signs && cutoff.ID.IsLeap() && j.followsLeap(cutoff.ID) {
 		j.yieldToTwin(cutoff.ID) // since its ID has been given out
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/keyset"
 	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
 )
@@ -147,25 +148,45 @@ func TestACancelledPurgeDoublesNoDraftThatIsPendingElsewhere(t *testing.T) {
 	InWorld(t, 6, 100, func(_ *testing.T, w *World) { Must(0, importTwice(w, true)) })
 }
 
-// One gateway prepares both, and another has the first pending.
+// importAnAppsDraftTwice has one gateway prepare both, and returns another, which is offline and has the first pending.
+func importAnAppsDraftTwice(w *World) (second *Peer, pending string) {
+	phone, first, second := w.Phone(), w.Phone(), w.Phone()
+	Must(phone.CreateIdentity(w.Ctx, api.DefaultIdentity, node.SecretOf(AppSecret)))
+	Must(App(second).Publish(w.Ctx, api.Draft{Text: "ebb"})) // for its permit
+	draft := api.Draft{Text: "tide", Time: time.Unix(1000, 0)}
+	prepared := Must(first.Prepare(w.Ctx, api.Write{Key: hex.EncodeToString(AppKey), Post: &draft}))
+	for _, message := range prepared.Messages {
+		prepared.Signatures = append(prepared.Signatures, ed25519.Sign(AppSecret, message))
+	}
+	Offline(second, true)
+	pending = Must(second.Submit(w.Ctx, prepared)).Post.ID
+	saveEbbs(w, phone)
+	Must(phone.Cancel(w.Ctx, awaitFirstDelete(w, phone)))
+	Must(App(first).Publish(w.Ctx, draft))
+	return second, pending
+}
+
 func TestACancelledPurgeDoublesNoAppsDraftThatIsPendingElsewhere(t *testing.T) {
 	InWorld(t, 6, 100, func(t *testing.T, w *World) {
-		phone, first, second := w.Phone(), w.Phone(), w.Phone()
-		Must(phone.CreateIdentity(w.Ctx, api.DefaultIdentity, node.SecretOf(AppSecret)))
-		Must(App(second).Publish(w.Ctx, api.Draft{Text: "ebb"})) // for its permit
-		draft := api.Draft{Text: "tide", Time: time.Unix(1000, 0)}
-		prepared := Must(first.Prepare(w.Ctx, api.Write{Key: hex.EncodeToString(AppKey), Post: &draft}))
-		for _, message := range prepared.Messages {
-			prepared.Signatures = append(prepared.Signatures, ed25519.Sign(AppSecret, message))
-		}
-		Offline(second, true)
-		Must(second.Submit(w.Ctx, prepared))
-		saveEbbs(w, phone)
-		Must(phone.Cancel(w.Ctx, awaitFirstDelete(w, phone)))
-		Must(App(first).Publish(w.Ctx, draft))
+		second, _ := importAnAppsDraftTwice(w)
 		Offline(second, false)
-		if time.Sleep(time.Minute); len(w.FindAll(phone, "tide", 5)) != 1 {
+		if time.Sleep(time.Minute); len(w.FindAll(w.Peers[0], "tide", 5)) != 1 {
 			t.Error("one draft has made two posts")
 		}
+	})
+}
+
+func TestKnownBugTheDeleteOfAnAppsPendingDraftMissesItsTwin(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		second, pending := importAnAppsDraftTwice(w)
+		Must(App(second).Delete(w.Ctx, pending, ""))
+		Offline(second, false)
+		w.Drain(second)
+		knownbug.Always(t, func() error {
+			if time.Sleep(Due); len(w.FindAll(second, "tide", 5)) > 0 {
+				return errors.New("the delete is saved, and the same draft shows")
+			}
+			return nil
+		})
 	})
 }

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/disk/store"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -194,5 +196,69 @@ func TestSeekingStraysStarvesNoOtherWriteOrSearch(t *testing.T) {
 				t.Errorf("post %d is %s, and the search is partial: %t", i, post.State, answer.Partial)
 			}
 		}
+	})
+}
+
+// Nobody could show the purge that post, and those who bring it back do not hold its author's shard.
+func TestAPurgedPostThatReturnsWithItsWordsHoldersAloneIsDeleted(t *testing.T) {
+	InWorld(t, 30, 100, func(_ *testing.T, w *World) {
+		l := newLostShard(w, member)
+		holders := l.members[15 : 15+shardHolders]
+		words := Numbered("word", 5000)
+		word := words[slices.IndexFunc(words, func(word string) bool {
+			at := shard.Word(word).Shard.Position()
+			return holders[0].PlaceFrom(at) < l.members[14].PlaceFrom(at)
+		})]
+		l.Save(l.phone, api.Draft{Text: word})
+		time.Sleep(Due)
+		lost := slices.Concat(l.members[:shardHolders], holders)
+		left := slices.Concat(l.members[shardHolders:15], l.members[22:])
+		for _, p := range append(lost, l.phone) {
+			l.Kill(p)
+		}
+		l.Peers = slices.Concat(left, lost, []*Peer{l.phone, l.laptop})
+		time.Sleep(2 * Due)
+		l.Retire(left, lost)
+		time.Sleep(time.Minute)
+		l.AcceptLoss(left)
+		l.Purge(l.laptop, api.Purge{All: true})
+		for _, p := range holders {
+			l.Start(p)
+		}
+		time.Sleep(5 * time.Minute)
+		l.ExpectShown(word)
+	})
+}
+
+// Of the seven holders, the four that come back have the post's first version.
+func TestADeleteUnderAFlagFindsAnEditThatOnlyTheLostHoldersHad(t *testing.T) {
+	beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
+		post := l.Save(l.laptop, api.Draft{Text: l.words[0]})
+		time.Sleep(2 * time.Minute)
+		signed := Must(l.laptop.Search(l.Ctx, api.Request{Query: l.words[0]})).Results[0]
+		first := Must(posting.Assemble(l.laptop.Rules().ID(), signed.Signed, signed.Signature))
+		key, value := (&shard.Entry{Shard: shard.Author(first.Author, shard.Posts), Record: first}).Encode()
+		Must(l.phone.Edit(l.Ctx, post.ID, api.Edit{Text: l.words[1]}))
+		l.Drain(l.phone)
+		time.Sleep(Due)
+		lost, left := l.members[:ring.Quorum], l.members[ring.Quorum:]
+		for _, p := range append([]*Peer{l.phone}, l.members[:shardHolders]...) {
+			l.Kill(p)
+		}
+		l.Peers, l.Tune = slices.Concat(l.members[shardHolders:], l.members[:shardHolders], []*Peer{l.laptop}), nil
+		for _, p := range l.members[ring.Quorum:shardHolders] {
+			st := p.Disk.Open()
+			Must(0, st.Update(func(w store.Writer) error { return w.Put(store.Postings, key[:], value) }))
+			Must(0, st.Close())
+			l.Start(p)
+		}
+		time.Sleep(2 * Due)
+		l.Retire(left, lost)
+		time.Sleep(time.Minute)
+		Must(l.laptop.Delete(l.Ctx, post.ID, ""))
+		time.Sleep(time.Minute)
+		l.AcceptLoss(left)
+		l.Drain(l.laptop)
+		l.expectNothingUnder(l.words[:2]...)
 	})
 }

@@ -199,3 +199,18 @@ func TestTheDeleteOfAPendingDraftTakesWhatAnotherDeviceHasMadeOfItAfterALoss(t *
 		l.ExpectShown(l.words[1], other)
 	})
 }
+
+// It has been out of touch, but was taken after the gap's date, and so after any purge that is lost in that.
+func TestABackdatedPostThatWasTakenAfterALossAndHasWaitedIsNeitherHeldNorLost(t *testing.T) {
+	beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
+		draft := api.Draft{Text: l.words[0], Time: time.Now().Add(-time.Hour)}
+		l.Purge(l.phone, api.Purge{All: true})
+		l.lose(l.phone)
+		time.Sleep(3 * time.Minute)
+		Offline(l.laptop, true)
+		post := l.Pend(l.laptop, draft)
+		time.Sleep(time.Minute)
+		Offline(l.laptop, false)
+		l.expectSpared(member, draft.Text, post)
+	})
+}

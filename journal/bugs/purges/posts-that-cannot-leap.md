@@ -20,7 +20,7 @@ A later purge still deletes the post: its sweep lists it, and after a leap its c
 
 We had rejected "holders spare what came after the gap", since the cutoff and the id still make a tombstone that readers accept. That is so, but only a hostile peer makes it. So the leap stays wherever it can be taken.
 
-**A wrong guess.** That a post which has been online throughout never needs the hold. While its shard is flagged, a purge may run beyond a cut, and be the later of the two. So one that has met a flag is still held.
+**A wrong guess.** That a post which has been online throughout never needs the hold. While its shard is flagged, a purge may run beyond a cut, and be the later of the two. So one that has met a flag is still held. One that has only been out of touch, as in an import that waits for the rate, was held too at first. It now passes if a confirmed clock puts it after the gap's date (`TestABackdatedPostThatWasTakenAfterALossAndHasWaitedIsNeitherHeldNorLost`).
 
 **Cost.** 0 bytes. An exempt post that a later sweep misses, as on a replica that is away, outlives that purge unless a leap or a loss has raised its epoch. An app's dated post is exempt whenever its peer cannot read a whole list of its purges in a second.
 
