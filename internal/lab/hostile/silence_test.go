@@ -9,9 +9,13 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // firstReaders is about how many search for the commonest word as a large run's audit begins.
@@ -56,6 +60,42 @@ func TestReadersWaitForRelaysThatHaveGoneCold(t *testing.T) {
 		saved := w.startSilentWord()
 		paced(len(crowd), 50*time.Millisecond, func(i int) { w.pages(crowd[i], word, 1) })
 		time.Sleep(31 * time.Second)
+		w.check(w.lackOfFirstPages(first, saved))
+	})
+}
+
+// copyWithoutEnd has each taker ask a holder of the home for spare copies, as standbys do for minutes after a nap.
+func (w *world) copyWithoutEnd(takers []*device) {
+	at, holders := wordShard().Position(), w.holdersOf(wordShard())
+	low, high := shard.KeyAt(at, posting.ID{}), shard.KeyAt(at, shard.Top())
+	for i, taker := range takers {
+		w.misbehaving.Go(func() {
+			by, of := taker.Client().Endpoint, holders[i%len(holders)].peer()
+			for async.Sleep(w.ctx, 20*time.Millisecond) {
+				_, _ = wire.FetchMethod.Call(w.ctx, by, of, wire.Fetch{From: low[:], To: high[:]}) // a refusal is no error
+			}
+		})
+	}
+}
+
+// plantAtHome gives the word's home some posts from before its lanes.
+func (w *world) plantAtHome(n int) {
+	for i := range n {
+		at := time.Now().Add(-time.Hour - time.Duration(i)*time.Second)
+		post := must(w.signerOf(w.writer).Post(at, fmt.Sprintf("%s %0150d", word, i)))
+		w.plant(w.holdersOf(wordShard()), shard.Entry{Shard: wordShard(), Record: post})
+	}
+}
+
+// The home of the commonest word is the fullest shard, so its holders are the last to finish with repair.
+func TestHoldersThatGiveSpareCopiesStillVoteOnSilentLanesInTime(t *testing.T) {
+	simulate(t, 4*relayNetwork, func(w *world) {
+		takers, first := w.addCrowd(3*overlay.RoutePeers), w.addCrowd(4*firstReaders)
+		w.rules.SmallShards, w.rules.Wide = false, true // before any post is signed
+		w.plantAtHome(300)
+		saved := w.startSilentWord()
+		w.copyWithoutEnd(takers)
+		time.Sleep(due)
 		w.check(w.lackOfFirstPages(first, saved))
 	})
 }

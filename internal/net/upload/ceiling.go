@@ -21,6 +21,8 @@ type ceiling struct {
 	slots          [ceilingSpan/ceilingSlot + 1]uint32
 	newest         time.Duration // in slots
 	sent           int           // the sum of the slots
+	// backlog is the part of each slot that could have waited.
+	backlog [ceilingSpan/ceilingSlot + 1]uint32
 	// leaving are bytes that the socket has yet to take. A suspended process sends them all when it wakes.
 	leaving int
 }
@@ -32,7 +34,7 @@ func (c *ceiling) used(now time.Duration) int {
 	for c.newest = max(c.newest, slot-n); c.newest < slot; {
 		c.newest++
 		c.sent -= int(c.slots[c.newest%n])
-		c.slots[c.newest%n] = 0
+		c.slots[c.newest%n], c.backlog[c.newest%n] = 0, 0
 	}
 	return c.sent + c.leaving
 }
@@ -60,7 +62,23 @@ func (c *ceiling) wait(now time.Duration, share Share) time.Duration {
 	return ceilingSlot - now%ceilingSlot
 }
 
+// noteBacklog counts bytes that are leaving for work that could have waited.
+func (c *ceiling) noteBacklog(now time.Duration, bytes int) {
+	c.used(now)
+	c.backlog[c.newest%time.Duration(len(c.slots))] += uint32(bytes)
+}
+
 // isFar reports whether the last span has held so little that the rest of the next could have half of the budget.
+// A backlog takes all that it is given, so its bytes count only until they leave the span, and it gives way meanwhile.
 func (c *ceiling) isFar(now time.Duration) bool {
-	return float64(c.used(now)) < (usualCeiling-ceilingSpan/2).Seconds()*c.bytesPerSecond
+	const n = time.Duration(len(c.slots))
+	used := c.used(now)
+	for ahead := range n {
+		// Answers need their burst at once.
+		if kept := max(pooled, ahead*ceilingSlot/2); float64(used) >= (usualCeiling-kept).Seconds()*c.bytesPerSecond {
+			return false
+		}
+		used -= int(c.backlog[(c.newest+1+ahead)%n])
+	}
+	return true
 }

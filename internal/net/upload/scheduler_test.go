@@ -270,6 +270,31 @@ func TestOnlyWorkThatCannotWaitStrainsAPeer(t *testing.T) {
 	}
 }
 
+// A read of 64 lanes sends 150 kB.
+func TestASearchBorrowsBesideABacklogButNotBesideReaders(t *testing.T) {
+	for share, borrows := range map[Share]bool{Spare: true, Needed: true, Pages: false} {
+		p := newPeer()
+		for range 2000 {
+			for i := range uint64(2) {
+				p.answer("other", Work{Share: share, Sender: uint64(p.now) + i, Bytes: 1000})
+			}
+			p.pass(10 * time.Millisecond)
+		}
+		for range 150 {
+			p.call("read", Asking, 1000)
+		}
+		if sent := p.sent["read"]; sent == 150_000 != borrows {
+			t.Errorf("beside share %d it sent %d bytes at once", share, sent)
+		}
+		for range 150 {
+			p.call("read", Asking, 1000)
+		}
+		if p.ceiling.wait(p.now, Pages) > 0 {
+			t.Errorf("beside share %d it has left readers no room under the ceiling", share)
+		}
+	}
+}
+
 func TestAPeerThatSearchesWithoutEndIsNeverSilent(t *testing.T) {
 	p := newPeer()
 	for second := range 40 {
