@@ -369,3 +369,7 @@ With 3,450 peers a machine the fullest held 16 GB, and the run cost half of the 
 ## Faults at twenty times the load, on a machine of its own
 
 **Question.** Does `run faults --peers 200 --load 20` pass? It is 400 processes in real time, so it needs 32 cores that do nothing else.
+
+## Real faults with fences that last
+
+**Question.** Fences now outlast restarts, and pass to newcomers. With real files, cuts and losses of power on 20 machines, does every range save again? No such run has passed, and the simulated one takes over an hour at this size.
