@@ -87,6 +87,7 @@ func (a *Account) Resume(reader *search.Reader, writing publish.Config) (*publis
 	writing.Withdrawn, writing.Written, writing.Locate = a.isWithdrawn, a.noteWritten, reader.Locate
 	a.publisher = publish.Start(writing)
 	a.resumePurges()
+	a.resumeClearUps()
 	return a.publisher, nil
 }
 

@@ -1,6 +1,7 @@
 package account
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"math"
@@ -9,6 +10,8 @@ import (
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/data/keyset"
 	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/disk/metakey"
+	"github.com/murmur-search/murmur/internal/disk/store"
 )
 
 var errKeyRemoved = api.Errorf(api.ErrConflict, "a key of this write has been taken off the list since it was made")
@@ -46,9 +49,34 @@ func (a *Account) clearUp(id posting.ID, work func()) {
 // watchWithdrawal begins to clear up after a set record, if that is a withdrawal or a removal whose secret is here.
 func (a *Account) watchWithdrawal(post *posting.Record) {
 	ends := a.setRecord(post).IsWithdrawal() || posting.RemovesFrom(post.Text, post.Labels) != ""
-	if _, here := a.keyring.byKey(post.Author); here && ends {
-		a.clearUp(post.ID, func() { a.clearUpAfter(post) })
+	_, here := a.keyring.byKey(post.Author)
+	if _, begun := a.withdrawals.Load(post.ID); here && ends && !begun {
+		note := func(w store.Writer) error { return w.Put(store.Meta, clearUpKey(post.ID), post.Raw) }
+		_ = a.store.Update(func(w store.Writer) error { return w.IfRoom(note) }) // or else a restart ends it
+		a.beginClearUp(post)
 	}
+}
+
+// clearUpKey has a record until it has been cleared up after, which may be long after it has left the outbox.
+func clearUpKey(id posting.ID) []byte { return append([]byte(metakey.ClearUpPrefix), id[:]...) }
+
+func (a *Account) beginClearUp(post *posting.Record) {
+	a.clearUp(post.ID, func() {
+		if a.clearUpAfter(post); a.ctx.Err() == nil { // if the disk fails, the next start does it again
+			_ = a.store.Update(func(w store.Writer) error { return w.Delete(store.Meta, clearUpKey(post.ID)) })
+		}
+	})
+}
+
+func (a *Account) resumeClearUps() {
+	_ = a.store.View(func(tx store.Reader) error { // loadPurges has just read the store
+		for _, raw := range store.Under(tx, store.Meta, []byte(metakey.ClearUpPrefix)) {
+			if post, err := posting.Parse(bytes.Clone(raw)); err == nil {
+				a.beginClearUp(post)
+			}
+		}
+		return nil
+	})
 }
 
 // clearUpAfter deletes what other devices posted too late for a record's change to see, as while it was pending.

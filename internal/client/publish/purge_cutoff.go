@@ -129,7 +129,9 @@ func (j *job) meetCutoff(cutoff *posting.Record) {
 		j.yieldToTwin(cutoff.ID) // since its ID has been given out
 		return
 	}
-	cameFirst := !purges && (inRequest || j.Adopted || j.wasOnlineAfter(cutoff.ID)) // an adopted post is public already
+	// An adopted post is public already, and a removal publishes nothing.
+	isHarmless := j.Adopted || posting.RemovesFrom(j.record.Text, j.record.Labels) != ""
+	cameFirst := !purges && (inRequest || isHarmless || j.wasOnlineAfter(cutoff.ID))
 	// If the disk fails, the next attempt meets it again.
 	_ = j.changeCaution(func(c caution) caution { return c.met(cutoff.ID, cameFirst) })
 }

@@ -98,6 +98,7 @@ const (
 	LiftedPrefix     = "lifted/"
 	PurgedPrefix     = "purged/"
 	PurgeCountPrefix = "purge-count/"
+	ClearUpPrefix    = "clear-up/"
 	RequestPrefix    = "request/"
 	LastTime         = "last time"
 	FamiliarPrefix   = "familiar/"

@@ -129,3 +129,41 @@ func TestCancellingAnUnfollowsDeleteKeepsTheFollow(t *testing.T) {
 		expectFollowed(w, phone, pest(0))
 	})
 }
+
+func TestAnUnfollowEndsAnEarlierFollowThoughItsPeerRestarts(t *testing.T) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+		cutOff, phone := cutOffAtTheGate(w), w.Phone()
+		laptop := w.LaptopOf(phone)
+		for _, device := range []*Peer{phone, laptop} {
+			cutOff.Store(device)
+			Must(device.SetFollowed(w.Ctx, "", pest(0), device == phone))
+			cutOff.Store(nil)
+			time.Sleep(Due)
+		}
+		for _, device := range []*Peer{phone, laptop} {
+			Offline(device, false)
+			w.Drain(device)
+		}
+		w.RestartOffline(laptop, 0)
+		Offline(laptop, false)
+		expectFollowed(w, phone)
+	})
+}
+
+func TestAnUnfollowThatWaitsForTheRateIsNotHeldForAnOldPurge(t *testing.T) {
+	InWorld(t, 6, 2, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		w.Purge(phone, api.Purge{All: true})
+		NextPeriod()
+		Must(phone.SetFollowed(w.Ctx, "", pest(0), true))
+		w.Save(phone, api.Draft{Text: "ferry"})
+		if state := Must(laptop.SetFollowed(w.Ctx, "", pest(0), false)).State; state != api.Pending {
+			t.Fatalf("the unfollow is %s", state)
+		}
+		time.Sleep(3 * time.Minute)
+		if left := Must(laptop.Pending(w.Ctx)); len(left) > 0 {
+			t.Errorf("the outbox still has %+v", left)
+		}
+	})
+}

@@ -23,6 +23,11 @@ Fixed where the peer holds the identity's secret.
 
 **What the fix nearly broke.** A repeated follow used to post nothing while the device had one pending. With a removal between the two, the pending one would end and the later request with it. A repeat now always posts. Likewise the cancel of an unfollow's delete now cancels its pending removal, which would do the delete's work.
 
+**What a tester then found,** on processes:
+
+- A restart within 20 s of a removal's save let the earlier follow win, since only a goroutine knew that the read was owed. A note on disk now does. `TestAnUnfollowEndsAnEarlierFollowThoughItsPeerRestarts`
+- A removal that waited for the rate was held for an old purge, as a post would be. It publishes nothing, so it now passes. `TestAnUnfollowThatWaitsForTheRateIsNotHeldForAnOldPurge`
+
 **Cost.** An unfollow takes a slot of the rate, and so do each 15 unmutes. At first an unfollow got a 429 if there was none, though its key was off the list, and the page said that nothing had changed. Its removal now waits in the outbox. Each leaves a record for good, which shows when something was taken off, and that two removals name one key. The list is read once more, and each imported follow costs a search.
 
 **Left.** An app's peer has no secret, so it neither makes removals nor reads them: `TestKnownBugAnAppsUnfollowLosesToAnEarlierPendingFollow`. Whatever that peer could work out from a key alone, anybody could. The cure is a secret that the app derives and hands to its peer, which changes the API and trusts a gateway with it. An earlier release's unfollows left nothing, so an old file still undoes those.
