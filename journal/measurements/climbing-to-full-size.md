@@ -370,6 +370,16 @@ With 3,450 peers a machine the fullest held 16 GB, and the run cost half of the 
 
 **Question.** Does `run faults --peers 200 --load 20` pass? It is 400 processes in real time, so it needs 32 cores that do nothing else.
 
+**Answers,** at c9c571c6. With its usual three minutes and seed 7501 it was valid and **kept every promise.** 10% of answers were flagged, and 95% of posts were saved within 61 s. The machine was 76% busy.
+
+With `--for 10m` and seed 7502, a cut came 50 s after the network had begun to double, and every answer was flagged from then on. A minute later half of the peers were killed, and when they were back the machine starved. We stopped it after six minutes, so it has no verdict.
+
 ## Real faults with fences that last
 
 **Question.** Fences now outlast restarts, and pass to newcomers. With real files, cuts and losses of power on 20 machines, does every range save again? No such run has passed, and the simulated one takes over an hour at this size.
+
+**Answers,** at 313d63f3 with seed 89201. From 27 s into the event three machines were each cut off for 25 s, two lost power for 8 s, and two were destroyed.
+
+- **No write was pending in the audit,** where the last run left 59. No answer of 36,426 had a silent gap. 7.3% of the timed ones were flagged, from 13%, and 95% of posts were saved within 27 s, from 39.
+- **It still did not pass.** One flagged answer of the audit, for a later page of "the", lacked a post while its holders were busy. And the lab calls any such run invalid, since it counts a real cut's datagrams as lost.
+- The report has one range without a quorum from 156 s to the end. The states of four machines' members are absent or cut short, so the sampler may be at fault.
