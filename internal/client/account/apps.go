@@ -168,10 +168,10 @@ func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome,
 	return outcome, nil
 }
 
-// knownPurges are those that cover a draft's date. last has the highest epoch, and mayLack says that there may be more.
+// knownPurges are those that cover a draft's date. last has the highest epoch, and hasLoss says that some may be lost.
 type knownPurges struct {
 	last    *posting.Record
-	mayLack bool
+	hasLoss bool
 }
 
 // purgesOver reads those that a dated draft may meet, since the peer could not sign an app's post anew then.
@@ -182,7 +182,7 @@ func (a *Account) purgesOver(ctx context.Context, author posting.Key, d *api.Dra
 	ctx, cancel := context.WithTimeout(ctx, purgePatience/2+a.reader.LinkGrace())
 	defer cancel()
 	last, completeness := a.reader.PurgeOver(ctx, author, posting.OrderAt(d.Time)) // or else it is held if it meets one
-	return knownPurges{last, !completeness.IsWhole()}
+	return knownPurges{last, completeness.HasLoss()}
 }
 
 func (a *Account) composeAppsPost(
@@ -193,7 +193,7 @@ func (a *Account) composeAppsPost(
 		epoch = purges.last.ID.PurgeEpoch()
 	}
 	post, err := a.composePost(ctx, app, d, epoch)
-	if err == nil && purges.mayLack { // only the app could sign a leap
+	if err == nil && purges.hasLoss { // only the app could sign a leap
 		return app.Exempt(post)
 	}
 	return post, err

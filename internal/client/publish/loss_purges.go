@@ -65,11 +65,10 @@ func (j *job) followsLeap(leap posting.ID) bool {
 	return j.followsLoss || !j.Offline && !j.heardOfDoubt && uint64(j.Accepted) > leap.Until()
 }
 
-// exemptIfExposed comes before a post first goes out, in case its author's shard lacks a purge of its date.
+// exemptIfExposed comes before a post first goes out, if it has passed a leap. Later purges have higher epochs.
 func (j *job) exemptIfExposed() error {
 	signer, signs := j.secretOf(j.record.Author)
-	isExposed := j.metLeap || j.caution.Load().Insists && j.isBackdated()
-	if !signs || j.Sent || !isExposed {
+	if !signs || j.Sent || !j.metLeap {
 		return nil
 	}
 	post, err := signer.Exempt(j.subject)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/async"
@@ -44,12 +43,12 @@ func (p *Publisher) strayVersions(
 	return p.seek(ctx, wire.Seek{Author: author, Low: id, High: id})
 }
 
-// withStrays adds those to what has come of the admission of a member's delete or profile.
+// withStrays adds those to what has come of the admission of a member's delete or removal.
 func (j *job) withStrays(r report) report {
 	subject, content := j.subject, shard.Posts
 	deletes := subject.IsDelete() && !subject.ID.IsCutoff() && (j.knowsTerms() || !r.seemsFinished)
 	switch {
-	case j.sought || j.isDuty() || !deletes && subject.Kind != posting.Profile:
+	case j.sought || j.isDuty() || !deletes && !subject.IsRemoval():
 		return r
 	case !deletes:
 		content = shard.People
@@ -68,12 +67,7 @@ func (j *job) withStrays(r report) report {
 	if completeness.Waits() {
 		return report{err: errAgain}
 	}
-	// A profile from after the gap has looked for those before it. A removal must miss none.
-	var since time.Time
-	if !deletes && !subject.IsRemoval() {
-		since = time.UnixMilli(int64(held.Fields().Version()))
-	}
-	if j.sought = completeness.IsWholeFrom(since); j.sought {
+	if j.sought = completeness.IsWhole(); j.sought {
 		return r
 	}
 	return j.seekVersions(r, j.newestFormer(held))

@@ -92,11 +92,8 @@ func (j *job) noteRest() {
 
 // heedsBegunPurges is true for a backdated post that has never left. A set's record goes with its pack.
 func (j *job) heedsBegunPurges() bool {
-	return j.isBackdated() && !j.Sent && !j.hasNoTwin && !j.record.IsSetRecord()
-}
-
-func (j *job) isBackdated() bool {
-	return time.UnixMicro(j.Accepted).Sub(j.record.ID.Time()) > FutureSlack
+	isBackdated := time.UnixMicro(j.Accepted).Sub(j.record.ID.Time()) > FutureSlack
+	return isBackdated && !j.Sent && !j.hasNoTwin && !j.record.IsSetRecord()
 }
 
 // meetCutoff takes in one that stands against the job's post. The next attempt passes it, or waits for the member.

@@ -7,13 +7,12 @@
 **Cause.** Nothing leads to a lost version's names. And an edit that is made without the network's time got the counter after the highest that it had seen, which any version with a date beats.
 
 **Fix.** Such an edit gets its true date as it goes out, so the later of the two wins. If a restart has taken that date, it is held as `flag` while its shard is not whole.
-Under a loss, a profile also [asks every range](../../decisions/strays.md) for its earlier versions, unless its shard has one from after the gap. It then merges with them, and clears their names.
 
 **Not chosen.** Holding the edit when a recheck finds that it has lost: that can be days later, and cannot tell an earlier version from a later one with a low counter.
 
-**Cost.** After a loss, each author in that range pays one pass of the ring at their next change, a new key too.
+**A failed attempt, taken back.** Under a loss, a profile [asked every range](../../decisions/strays.md) for its earlier versions before it went out, which cleared their names. A tester showed that any three sleeping neighbours on the ring then kept it pending, and would for every new key in that range, for good. Under a flag the pass would wait for the flagged range itself.
 
-**Still open.** Under a mere flag the lost name is still found, until the flag ends or for a day (`TestKnownBugANameThatItsAuthorsShardHasLostIsFoundForADay`). The pass of the ring waits for the flagged range itself, so no new profile would be saved until the flag's end.
+**Still open.** The lost name is found for up to a day (`TestKnownBugANameThatItsAuthorsShardHasLostIsFoundForADay`, `TestKnownBugAProfileMissesTheVersionThatItsAuthorsShardHasLost`). The pass could follow the save, as a task that outlasts restarts.
 A name's holders could look up first the profiles that they have served. But the first answer would still be wrong, and at one look in 20 s they would not keep up. Both were reasoned, not built.
 
-**Tests.** `TestAnOfflineRenameUnderAFlagBeatsAnEarlierOneThatTurnsUp`, `TestARenameOfUnknownDateIsHeldWhileItsShardMayLackAnother`, `TestAProfileMeetsTheVersionThatItsAuthorsShardHasLost`.
+**Tests.** `TestAnOfflineRenameUnderAFlagBeatsAnEarlierOneThatTurnsUp`, `TestARenameOfUnknownDateIsHeldWhileItsShardMayLackAnother`.

@@ -29,6 +29,6 @@ The epoch is the top ten bits of the gap's date in seconds. That is over 400, an
 **Cost.** Each import, and each draft of a purged date, takes one more read. Under a loss, a post that is dated back into the gap needs the network and about three more reads, and the first also a write and a second slot. It gets another id if it is exported to another network.
 One that was already pending, as under the flag, is held as `purge` though there may have been none, since only its member may change its id. After a leap about 590 epochs are left, and not 1,023.
 
-**What was left.** An app's post, one whose words all have a loss too, one that was confirmed under the flag and one that keeps its id could not take the leap. Those are now [exempt](posts-that-cannot-leap.md).
+**What was left.** An app's post, one whose words all have a loss too, one that was confirmed under the flag and one that keeps its id could not take the leap. Most are now [exempt](posts-that-cannot-leap.md).
 
 **Tests.** `TestALostPurgeThatReturnsSparesWhatWasImportedSince`, `TestAPostThatWaitedOutAFlagIsHeldForALostPurge`, `TestPostsThatTheirAuthorsShardHasLostKeepTheirIDsInAnImport`, `TestExportedPostsKeepTheirIDsWhereAllOfThemIsLost` and `TestAnArchivesPostsKeepTheirIDsWhereAllOfThemIsLost`.

@@ -22,8 +22,13 @@ We had rejected "holders spare what came after the gap", since the cutoff and th
 
 **A wrong guess.** That a post which has been online throughout never needs the hold. While its shard is flagged, a purge may run beyond a cut, and be the later of the two. So one that has met a flag is still held. One that has only been out of touch, as in an import that waits for the rate, was held too at first. It now passes if a confirmed clock puts it after the gap's date (`TestABackdatedPostThatWasTakenAfterALossAndHasWaitedIsNeitherHeldNorLost`).
 
-**Cost.** 0 bytes. An exempt post that a later sweep misses, as on a replica that is away, outlives that purge unless a leap or a loss has raised its epoch. An app's dated post is exempt whenever its peer cannot read a whole list of its purges in a second.
+**A regression, taken back.** At first a post was also exempt if it was confirmed under a flag, and an app's whenever its peer could not read its purges in a second. With no loss there is no leap, so every later purge had a low epoch too. A tester had an app sign three dated posts offline, and purge just before its peer lost its link: all three stayed.
+One bit cannot say which purges came first. So only a post that has met a leap or a loss is exempt now (`TestHoldersPurgeAnAppsDatedPostThatWasSignedOffline`).
+
+**Cost.** 0 bytes.
 
 **What is left.** A hostile peer that has the lost cutoff can apply it (`TestKnownBugAHostileHolderAppliesALostPurgeToAnExemptPost`). After a second loss of one shard, a purge from between the two has an epoch from which nothing is exempt.
+A hidden purge still deletes a post that was confirmed under the flag (`TestKnownBugAHiddenPurgeDeletesAnImportThatWasConfirmedUnderTheFlag`), and an app's whose peer could not read of the loss as it prepared that.
+An app saves no leap. So once the loss is found, its purges have low epochs again, and only their peer's sweep deletes its exempt posts (`TestKnownBugHoldersLeaveAnAppsExemptPostOnceTheLossIsFound`). Such a purge is not `saved` until then.
 
-**Tests.** `TestALostPurgeThatReturnsSparesAnImportWhoseWordsWereLostToo`, `…SparesAnAppsImport`, `…SparesAnImportThatWasConfirmedUnderTheFlag`, `TestAFarDevicesFirstDatedPostAfterALossIsNeitherHeldNorLost`, `TestHoldersApplyToAnExemptPostOnlyThePurgesAfterALeap`.
+**Tests.** `TestALostPurgeThatReturnsSparesAnImportWhoseWordsWereLostToo`, `…SparesAnAppsImport`, `TestAFarDevicesFirstDatedPostAfterALossIsNeitherHeldNorLost`, `TestHoldersApplyToAnExemptPostOnlyThePurgesAfterALeap`.
