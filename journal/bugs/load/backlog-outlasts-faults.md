@@ -45,6 +45,12 @@ About 60 changes of profile stay pending, since their authors' shards are in dou
 `TestKnownBugABacklogOutlastsItsFaultsUnderLoad` is still expected to fail. Its peers have 200 kbit/s, and its 800 writes now drain, but in about four minutes and not one:
 for all that time the busiest peer sends at its full budget.
 
+A later trace of every member's bytes, every 10 s, found no stuck range in that test. Faults follow each other for all of its 150 s, so 805 writes are pending at the heal. All 30 members have every lease 20 s later.
+For about that long the writers are at their least pace, while repair marks the answers. They then save about nine posts a second, with most members near their whole budget, and one of them begins with 92 posts.
+So it would take cheaper posts, or a quicker rise of the pace after a heal. Neither was tried.
+
+We also looked for the outboxes that once stood still for a minute after cuts and a starved machine. Nine members posted and renamed through two cuts and a freeze of all for 20 s, in virtual time. On eight seeds their 163 or so pending writes were saved within 5 s of the heal.
+
 **Failed attempts.**
 
 - A writer that made no appeal for a trial's length after one went unanswered, or against a replica that is short. It failed 2 of 27 hostile cases, and three replicas could have stopped all appeals with a flag. So the one who says that it is busy is the neighbour.
