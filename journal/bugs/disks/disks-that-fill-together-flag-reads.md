@@ -16,6 +16,17 @@
 
 Places are random, so stores differed by up to 80%, and the margin is 3%. The fullest replicas overrun it while three others of their set go on saving, and leave the ring even if they do not resign.
 
+**Tried, and promising for small networks.** Among three members, a full replica copies into the room for deletes (`mustServeFull`). We let it do so among up to five, whenever under three of the other replicas had leases.
+
+| Each disk refuses another post, in virtual time | Flagged before | With that |
+|---|---|---|
+| 5 members, which is the test | 12 seeds of 12 | none of 12 |
+| 4, 6, 8, 9 and 10 members | not run | none of 2 to 4 each |
+| 12 members | not run | about one try in three |
+
+With real processes and 2 MB each, five members flagged nothing with it or without, in two runs each. Eight showed flags in all four runs without it, and ended with none storing. With it three runs of four ended whole and saved their deletes, though one of those was flagged at its first look.
+We did not keep it. A try with twelve members took up to 100 s of a processor, against 2 s with five, and we had no time to learn whether the change makes full peers copy in a loop. The expected failure would have needed up to 24 such tries.
+
 **What it would take.** A set would have to refuse new posts while any of its members still has room to copy. One member could then stop a word's writes by saying that it is full, which two of five must not be able to do.
 
 **Test.** `TestKnownBugDisksThatFillTogetherFlagReads` is expected to fail.
