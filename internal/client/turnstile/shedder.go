@@ -47,6 +47,9 @@ func (s *Shedder) Admit(now time.Time, backlog time.Duration, excess float64) bo
 	if s.spent = max(s.spent-passed*unitRate/(effective*effective), 0); s.spent+1 > shedderBurst {
 		return false
 	}
+	if s.spent == 0 && excess == 0 { // the mean keeps a calm that shedding has made, and this one needs none
+		s.mean = 0
+	}
 	s.spent++
 	return true
 }

@@ -30,3 +30,26 @@ func TestSearchesAreShedOnlyWhileTheyQueueAndOneHasRunOutOfTime(t *testing.T) {
 		}
 	}
 }
+
+func TestACalmThatSheddingHadNoPartInEndsIt(t *testing.T) {
+	var s Shedder
+	now := time.Unix(0, 0)
+	offer := func(perSecond int, span time.Duration, excess float64) (shed int) {
+		for end := now.Add(span); now.Before(end); now = now.Add(time.Second / time.Duration(perSecond)) {
+			if !s.Admit(now, 0, excess) {
+				shed++
+			}
+		}
+		return shed
+	}
+	offer(30, 3*time.Minute, 3)
+	s.Flagged(now.Add(-2*InTime), now)
+	offer(30, time.Second, 3)
+	if offer(30, 5*time.Second, 0) < 100 {
+		t.Error("a flood is let in as soon as shedding has ended the queue")
+	}
+	offer(1, 5*time.Second, 0) // in which its bucket fills
+	if shed := offer(10, 5*time.Second, 0); shed > 0 {
+		t.Errorf("%d searches were shed after the flood, with no queue", shed)
+	}
+}
