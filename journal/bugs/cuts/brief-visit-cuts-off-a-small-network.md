@@ -9,7 +9,7 @@ A visit of 20 s or more did no harm among six. A second nap does the same as the
 
 **Fix.** A member that misses nobody waits while a whole voter with a longer list needs its vote, and can use it to drop the rest. That takes no baseline below its own, so the floor of a shutdown holds.
 
-**Cost.** Such a stop takes about 20 s.
+**Cost.** On processes such a stop took 10 s, and the three then saved a post. Before, it took 0.2 s and left them cut off.
 
 **Left.** After a crash the three are half of six. A tie-break would need a new rule of standing. Not seating the visitor does not help, since its silence counts against them while it is listed, and they cannot drop the dead without its vote.
 The window is the Term for which a new member's vote ousts nobody.
