@@ -40,3 +40,6 @@ A holder's fences are now part of its stretch, and three replicas pass them on f
 **Left.** If all but two holders are evicted together after the flanks have worn away, nobody's word counts. `TestKnownBugANapOfAllItsKeepersEndsARangesFences` shows that.
 
 **Tests.** `TestAFenceOutlastsARestartOfAll` and `TestAFenceOutlastsAllWhoSawTheLoss`, which both failed before, `TestAFenceOutlastsARestartButNoCopyOrReturn`, and the model's `COPY_UNFENCES`, `END_ON_DISK` and `THREE_REPLICAS`.
+
+**At size.** One run of `machines` on 2,000 peers, with seed 89101, kept the promises *before* these changes, so it says nothing for them. No range waited there for a fence that we saw.
+The longest stop was 91 s, in a range with four dead members, two silent liars and two sleepers. Its replicas had no leases for most of that time, and we did not trace why.

@@ -9,4 +9,4 @@ So the set re-formed 39 s after the loss. The voters' last sets then moved its d
 
 **Fix.** A proposal ends a dissent too. It lists every set that its member has served under, as a report does. The set now re-forms 30 to 35 s after the loss.
 
-**Tests.** That one, and `TestDissentPutsOffReformingUntilItsMembersComeRound`.
+**Tests.** That one, on seeds 1 to 100, and `TestDissentPutsOffReformingUntilItsMembersComeRound`.

@@ -14,4 +14,4 @@ On the three seeds, tables were complete within 22 s of the end of the split.
 
 **Cost.** Four bytes for each member that has left a differing part within the hour, between ranks 16 and 64.
 
-**Test.** That one.
+**Test.** That one, on seeds 1 to 100.

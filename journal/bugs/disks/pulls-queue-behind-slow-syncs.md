@@ -8,4 +8,4 @@
 
 **Fix.** A poll starts a second pull if the first only waits for the disk, and the first then ends. So a partner still gets one fetch at a time, and has two batches in memory at most.
 
-**Test.** That one.
+**Test.** That one, on seeds 1 to 80.
