@@ -15,7 +15,8 @@ It first looks each post up in its author's shard, because in a small network it
 | Visits first, then loans, in one worker | The first two holders are always turned away, until a third has shown the same. They would then wait out a period for loans that nobody needs. |
 | No loans | A post that under three holders have noted would never be done. |
 
-**Measured.** The same 400 posts had their terms at the first look, after about 10 s, and words were whole at the second, after 21 s. That is one run, on a busy machine.
+**Measured,** on a busy machine. With the same 400 posts, words were whole after 21, 12 and 22 s, by looks that were 10 s apart. Two more runs searched without pause, and no whole answer lacked a post.
+With 3,000 posts under 3,001 late terms on 16 peers it took 67 s, in one run.
 
 **Cost.** A replica flags its whole range for some seconds while it copies from visitors, so searches by author can be flagged then too. It later checks that those posts are under their other terms.
 For half an hour it takes any member's records in the shards for which three have shown a gap, as after any return.
