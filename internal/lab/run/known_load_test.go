@@ -38,17 +38,25 @@ func TestKnownBugACrowdWithLanesIsFlaggedAmongStallsAndNaps(t *testing.T) {
 
 // A new tag's first searches find nothing, and each then searches again, while its home is swamped.
 func TestSuggestionsDoNotSwampANewTag(t *testing.T) {
-	r := judgeSmallCrowd(t)
-	expectOnlyLateWrites(t, r)
-	if 100*r.Answers.Partial > 15*r.Answers.Timed {
-		t.Errorf("%d of %d answers are flagged", r.Answers.Partial, r.Answers.Timed)
+	with, without := judgeSmallCrowd(t, "suggestions=on"), judgeSmallCrowd(t, "suggestions=off")
+	for kind, n := range with.Broken {
+		if n > 0 {
+			t.Errorf("%s: %d", kind, n)
+		}
+	}
+	flagged, usual, all := with.Answers.Partial, without.Answers.Partial, with.Answers.Timed
+	cost := with.Ledger.Search.Bytes / without.Ledger.Search.Bytes
+	t.Logf("%d of %d answers are flagged, against %d, and a search costs %.2f times the bytes", flagged, all, usual, cost)
+	// So few flags are noisy. Suggestions for the whole crowd show better in the bytes, to which they add a quarter.
+	if 100*(flagged-usual) > 4*all || 100*flagged > 10*all || cost > 1.22 {
+		t.Error("suggestions cost too much")
 	}
 }
 
-func judgeSmallCrowd(t *testing.T) *report.Report {
+func judgeSmallCrowd(t *testing.T, assignments ...string) *report.Report {
 	t.Helper()
-	return judge(t, "crowd", "seed=1", "peers=60", "for=8s", "surges=#b01 1s 8s 60 45",
-		"full-tables=off", "warmup=5s", "settle=1s")
+	return judge(t, "crowd", append(assignments, "seed=1", "peers=60", "for=8s", "surges=#b01 1s 8s 60 45",
+		"full-tables=off", "warmup=5s", "settle=1s")...)
 }
 
 // flagsUpTo is overOnePercentFlagged, and fails the test on a wrong answer or over so many percent of flags.
