@@ -60,7 +60,7 @@ Twelve peers with empty stores join one by one ahead of a card's holders, while 
 With `joinMigration` taken out, this test and the planted one each fail on three seeds of three.
 
 At first the card came all the same, so the test now checks that it is still owed at the end. Where only seven holders refuse it, as in the older tests, it comes about 20 s after the start, which is about when those stop asking.
-Refusing writes and summonses on every member held it back for a minute. Refusing offers, appeals and trials too holds it for good. Which of the three had brought it was not traced.
+Refusing writes and summonses on every member held it back for a minute. Refusing offers, appeals and trials too holds it to the end. Which of the three had brought it was not traced.
 
 ### A feed's second read
 
