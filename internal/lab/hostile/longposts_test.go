@@ -12,8 +12,14 @@ import (
 	"github.com/murmur-search/murmur/internal/data/text"
 )
 
-// relayPosts publishes some posts, and expects relays to serve them to a crowd.
 func (w *world) relayPosts(n int, draft func(i int) api.Draft) {
+	if err := w.tryRelaying(n, draft); err != nil {
+		w.Error(err)
+	}
+}
+
+// tryRelaying publishes some posts, and returns an error unless relays then serve them to a crowd.
+func (w *world) tryRelaying(n int, draft func(i int) api.Draft) error {
 	var reads, flagged atomic.Int64
 	crowd := w.addCrowd(crowdSize)
 	w.corrupt(w.replicas(wordShard())[:1], countReads(wordShard(), &reads))
@@ -33,8 +39,9 @@ func (w *world) relayPosts(n int, draft func(i int) api.Draft) {
 		}
 	})
 	if reads.Load() > 10 || flagged.Load() > 10 {
-		w.Errorf("of 83 pages, a replica was asked for %d, and %d were flagged", reads.Load(), flagged.Load())
+		return fmt.Errorf("of 83 pages, a replica was asked for %d, and %d were flagged", reads.Load(), flagged.Load())
 	}
+	return nil
 }
 
 // Votes prove only whole runs of ties.
