@@ -145,6 +145,7 @@ Also: [exports](decisions/exports.md).
 - [lab-clock](decisions/lab-clock.md): slowing Go's clock. *Partly replaced* by [lab-steps](decisions/lab-steps.md): the fixed factor and the timetable.
 - [lab-cold](decisions/lab-cold.md): what a small run hides.
 - [lab-devices-and-keys](decisions/lab-devices-and-keys.md): authors who keep their devices, and flooders who work for keys.
+- [lab-edits-and-follows](decisions/lab-edits-and-follows.md): checking edits, follows and loose searches in any run.
 - [independent-matcher](decisions/independent-matcher.md): checking answers without the peer's code.
 
 Also: [against-the-fifth-release](measurements/against-the-fifth-release.md), [what-the-cures-cost](measurements/what-the-cures-cost.md), [leads](measurements/leads.md), [tests-put-back](measurements/tests-put-back.md), [lab-links](decisions/lab-links.md), [lab-scale](decisions/lab-scale.md), [lab-full-size](decisions/lab-full-size.md), [lab-replay](decisions/lab-replay.md), [tests-that-replay](decisions/tests-that-replay.md), [known-bugs-that-can-fail](decisions/known-bugs-that-can-fail.md), [cut-schedules](decisions/cut-schedules.md).

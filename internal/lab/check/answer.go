@@ -48,7 +48,7 @@ func checkShape[T history.Post | history.Profile](c *checker, r request, a histo
 		}
 	}
 	responded := hasState(a.Shards, history.Responded)
-	if !responded && !a.Partial {
+	if !responded && !a.Partial && (len(a.Results) > 0 || !r.followsNobody) {
 		c.blame(r, BadShards, "no shard responded, yet it is not partial")
 	}
 	for _, s := range a.Shards {

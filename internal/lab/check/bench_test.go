@@ -22,7 +22,11 @@ func BenchmarkRun(b *testing.B) {
 		w.Add(history.Search{Op: w.op(), Query: query})
 	}
 	l := newLedger(load.Past, &w.Record)
-	queries, signed := indexQueries(l, w.Searches), map[int32]*history.Post{}
+	var asked []string
+	for _, search := range w.Searches {
+		asked = append(asked, search.Query)
+	}
+	queries, signed := indexQueries(l, asked), map[int32]*history.Post{}
 	for i := range w.Searches {
 		q, a := queries[w.Searches[i].Query], &w.Searches[i].Answer
 		a.Shards = shardsFor(strings.Fields(w.Searches[i].Query)...)

@@ -45,6 +45,8 @@ const (
 	EitherWord   Class = "either word"
 	AmongAuthors Class = "words among authors"
 	AuthorsAlone Class = "authors alone"
+	Loose        Class = "loose"
+	Timeline     Class = "timeline"
 	People       Class = "people"
 	Deep         Class = "deep"
 )
@@ -117,6 +119,8 @@ type Result struct {
 
 	Results, Signatures, Receipts, Refusals, Audits, Published int // how many were checked
 
+	Changes Changes
+
 	Mending *Mending // nil unless the run says when every peer was back
 
 	Hostile bool // the run had hostile peers
@@ -125,6 +129,9 @@ type Result struct {
 	Counts     map[Kind]int
 }
 
+// Changes counts the edits, follows and unfollows that were heard to be saved, and the lists of follows that were read.
+type Changes struct{ Edits, Follows, Unfollows, Lists int }
+
 type checker struct {
 	*history.Record
 	// writes has the writes, members and faults of all machines.
@@ -132,6 +139,7 @@ type checker struct {
 	found    findings
 	posts    *ledger
 	profiles *directory
+	follows  followBook
 }
 
 // Run checks the history of a whole run, on all cores.
@@ -142,8 +150,11 @@ func Run(record *history.Record) *Result { return Conclude(record, Share(record)
 func Share(record *history.Record) *Result {
 	past, writes := workload.NewPast(record.Past), record.WithOthers()
 	c := &checker{Record: record, writes: writes, posts: newLedger(past, writes), profiles: newDirectory(past, writes)}
+	c.follows = newFollowBook(writes)
 	r := &Result{Published: len(record.Publishes)}
 	c.checkWrites(r)
+	c.checkEdits(r)
+	c.checkFollows(r)
 	r.Attended = c.attendedWrites()
 	c.checkRate(r)
 	c.checkSearches(r)
@@ -177,6 +188,8 @@ func (r *Result) add(o *Result) {
 	r.Finds, r.HotAges = append(r.Finds, o.Finds...), append(r.HotAges, o.HotAges...)
 	r.Results, r.Signatures, r.Receipts = r.Results+o.Results, r.Signatures+o.Signatures, r.Receipts+o.Receipts
 	r.Refusals, r.Audits, r.Published = r.Refusals+o.Refusals, r.Audits+o.Audits, r.Published+o.Published
+	r.Changes.Edits, r.Changes.Lists = r.Changes.Edits+o.Changes.Edits, r.Changes.Lists+o.Changes.Lists
+	r.Changes.Follows, r.Changes.Unfollows = r.Changes.Follows+o.Changes.Follows, r.Changes.Unfollows+o.Changes.Unfollows
 	if o.Mending != nil {
 		before := cmp.Or(r.Mending, o.Mending)
 		r.Mending = &Mending{Flags: max(before.Flags, o.Mending.Flags), Writes: max(before.Writes, o.Mending.Writes)}

@@ -129,8 +129,10 @@ func (s *searchChecker) firstLacking(i int, q *query, limit int, sc scope) *post
 			break
 		}
 		p := s.posts.at(place)
-		due := p.dueIn(sc.start, search.End) || place < unread && p.dueIn(unreadStart, search.End)
-		if !due || slices.Contains(held, place) {
+		isOwed := func(start time.Duration) bool {
+			return p.dueIn(start, search.End) && (p.edits == nil || p.hasDueMatch(q, start, search.End))
+		}
+		if due := isOwed(sc.start) || place < unread && isOwed(unreadStart); !due || slices.Contains(held, place) {
 			continue
 		}
 		if len(ahead) > 0 && holdsID(ahead, s.posts.identified(p).id) {
@@ -141,7 +143,7 @@ func (s *searchChecker) firstLacking(i int, q *query, limit int, sc scope) *post
 				continue
 			}
 		}
-		if q.verdict(place, p.text) == match.Yes {
+		if p.edits != nil || q.verdict(place, p.text) == match.Yes {
 			return s.posts.identified(p)
 		}
 	}

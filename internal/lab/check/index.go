@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/murmur-search/murmur/internal/lab/check/match"
-	"github.com/murmur-search/murmur/internal/lab/history"
 )
 
 // query is a parsed query with the posts that could be due in it.
@@ -23,12 +22,11 @@ type query struct {
 
 // indexQueries indexes the ledger under just the keys that were searched for. A
 // query that does not parse maps to nil.
-func indexQueries(l *ledger, searches []history.Search) map[string]*query {
+func indexQueries(l *ledger, texts []string) map[string]*query {
 	queries := map[string]*query{}
 	keysOf := map[*query][][]string{}
 	numbers := map[string]int32{}
-	for i := range searches {
-		text := searches[i].Query
+	for _, text := range texts {
 		if _, done := queries[text]; done {
 			continue
 		}
@@ -76,7 +74,7 @@ func indexQueries(l *ledger, searches []history.Search) map[string]*query {
 
 // listsOf returns the places of the posts with each key, under the key's number.
 func (l *ledger) listsOf(numbers map[string]int32) [][]int32 {
-	listed := holders(numbers, len(l.posts), func(i int) []string { return append(match.Keys(l.posts[i].text), authorKey(l.posts[i].author)) })
+	listed := holders(numbers, len(l.posts), func(i int) []string { return l.posts[i].keys() })
 	texts := holders(numbers, len(l.past.Texts), func(i int) []string { return match.Keys(l.past.Texts[i]) })
 	lists := make([][]int32, len(numbers))
 	parallel(len(lists), func(n int) {
@@ -116,7 +114,17 @@ func holders(numbers map[string]int32, things int, keysOf func(i int) []string) 
 // authorKey holds a space, which no word does.
 func authorKey(author string) string { return "from " + author }
 
-// verdict is q.Match with a shortcut for a post of the ledger.
+// keys are those of all of a post's texts, and its author's.
+func (p *post) keys() []string {
+	keys := append(match.Keys(p.text), authorKey(p.author))
+	for _, e := range p.edits {
+		keys = append(keys, match.Keys(e.text)...)
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+// verdict is q.Match with a shortcut for a post of the ledger. An edited post must come with the place -1.
 func (q *query) verdict(place int32, text string) match.Verdict {
 	if q.exact && place >= 0 && !slices.ContainsFunc(q.lists, func(list []int32) bool {
 		_, found := slices.BinarySearch(list, place)

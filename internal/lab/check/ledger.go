@@ -20,6 +20,7 @@ type post struct {
 	deleteSent, deleteSaved time.Duration
 	unwatched               bool                // its peer was away while it was pending
 	placements              []history.Placement // from the receipt that said it was saved
+	edits                   []*edit
 }
 
 // dueIn reports whether an answer between start and end must hold the post.
@@ -79,6 +80,7 @@ func newLedger(past *workload.Past, r *history.Record) *ledger {
 			}
 		}
 	}
+	l.addEdits(r.Edits)
 	return l
 }
 

@@ -407,7 +407,9 @@ var profilePlants = []plant{
 }
 
 func TestPlantedFaults(t *testing.T) {
-	for _, p := range slices.Concat(postPlants, answerPlants, writePlants, profilePlants, mendingPlants) {
+	plants := slices.Concat(postPlants, answerPlants, writePlants, profilePlants, mendingPlants,
+		editPlants, followPlants, loosePlants)
+	for _, p := range plants {
 		t.Run(p.name, func(t *testing.T) {
 			s := newScene()
 			p.do(s)

@@ -61,6 +61,14 @@ func (c *checker) attempts() map[string][]attempt {
 		}
 		byIdentity[u.Key] = append(byIdentity[u.Key], a)
 	}
+	for _, e := range c.ownEdits() {
+		byIdentity[e.post.author] = append(byIdentity[e.post.author], e.attempt())
+	}
+	for _, f := range c.Follows {
+		if !isAnnouncement(f.Op, f.State) {
+			byIdentity[f.Key] = append(byIdentity[f.Key], followAttempt(f))
+		}
+	}
 	// A delete takes a slot if the network lacks its post.
 	for p := range counted {
 		if p.deleteSent < p.saved {

@@ -13,6 +13,7 @@ import (
 
 type searchChecker struct {
 	*checker
+	asked    []string // for each search, the exact query whose matches it owes
 	queries  map[string]*query
 	results  map[*history.Post]*judgedPost
 	previous []int
@@ -20,17 +21,20 @@ type searchChecker struct {
 
 type judgedPost struct {
 	flaw
-	place int32 // in the ledger, or -1
+	place  int32 // in the ledger, or -1
+	edited bool  // the post has several texts
 }
 
 func (c *checker) checkSearches(r *Result) {
-	searches := c.Searches
+	searches, asked := c.Searches, make([]string, len(c.Searches))
+	parallel(len(searches), func(i int) { asked[i] = c.exactQuery(&searches[i]) })
 	s := &searchChecker{
 		checker: c,
-		queries: indexQueries(c.posts, searches),
+		queries: indexQueries(c.posts, asked),
+		asked:   asked,
 		results: judgeOnce(len(searches), func(i int) []*history.Post { return searches[i].Answer.Results }, c.judgePost),
 		previous: linkPages(len(searches), func(i int) page {
-			return page{searches[i].Op, searches[i].Query, searches[i].Cursor, searches[i].Answer.Next}
+			return page{searches[i].Op, asked[i], searches[i].Cursor, searches[i].Answer.Next}
 		}),
 	}
 	r.Signatures += len(s.results)
@@ -47,6 +51,21 @@ func (c *checker) checkSearches(r *Result) {
 	r.Finds, r.HotAges = s.finds(), s.hotAges(outcomes)
 }
 
+// exactQuery spells out a timeline's sure follows, or a loose search's forms, which it checks.
+func (c *checker) exactQuery(search *history.Search) string {
+	switch {
+	case search.As != "":
+		return strings.Replace(search.Query, workload.FromFollowing, c.sureAuthors(search), 1)
+	case search.Loose && search.Err == "" && search.Own != history.Hostile:
+		exact, err := match.Loosened(search.Query, search.Answer.Query)
+		if err == nil {
+			return exact
+		}
+		c.blame(searchRequest(search), BadForms, "it ran %q: %v", search.Answer.Query, err)
+	}
+	return search.Query
+}
+
 func (r *Result) count(op history.Op, out Outcome, results int) {
 	if op.Own == history.Hostile {
 		return
@@ -58,31 +77,36 @@ func (r *Result) count(op history.Op, out Outcome, results int) {
 	}
 }
 
+var refusedResult = flaw{RefusedAppears, "its author was told that it was over the rate"}
+
 func (c *checker) judgePost(result *history.Post) judgedPost {
 	if wrong := checkSignature(result.Author, result.Signed, result.Signature, result.Text); wrong != "" {
-		return judgedPost{flaw{Forged, wrong}, -1}
+		return judgedPost{flaw: flaw{Forged, wrong}, place: -1}
 	}
 	p := c.posts.findAny(result.ID)
 	if p == nil {
 		switch refused, sent := c.posts.nameless[authoredText{result.Author, result.Text}]; {
 		case refused:
-			return judgedPost{flaw{RefusedAppears, "its author was told that it was over the rate"}, -1}
+			return judgedPost{flaw: refusedResult, place: -1}
 		case !sent && !c.profiles.mayBeUnheard(result.Author):
-			return judgedPost{flaw{NeverPublished, "no client sent it"}, -1}
+			return judgedPost{flaw: flaw{NeverPublished, "no client sent it"}, place: -1}
 		}
 		return judgedPost{place: -1}
 	}
-	switch {
-	case p.id != result.ID || p.author != result.Author || p.text != result.Text || !p.time.Equal(result.Time):
-		return judgedPost{flaw{Forged, "it differs from " + p.String()}, -1}
+	switch sent, refused := p.hasVersion(result); {
+	case p.id != result.ID || p.author != result.Author || !sent || !p.time.Equal(result.Time):
+		return judgedPost{flaw: flaw{Forged, "it differs from " + p.String()}, place: -1}
+	case refused:
+		return judgedPost{flaw: refusedResult, place: -1}
 	}
-	return judgedPost{place: p.place}
+	return judgedPost{place: p.place, edited: p.edits != nil}
 }
 
 func (s *searchChecker) check(i int) Outcome {
 	search := &s.Searches[i]
 	r := searchRequest(search)
-	q := s.queries[search.Query]
+	r.followsNobody = search.As != "" && len(s.sureFollows(search.As, search.Op)) == 0
+	q := s.queries[s.asked[i]]
 	if q == nil {
 		s.blame(r, NothingChecked, "the checker cannot read the query")
 		return Outcome{}
@@ -92,7 +116,7 @@ func (s *searchChecker) check(i int) Outcome {
 	limit := cmp.Or(search.Limit, defaultLimit)
 	scope := s.scopeOf(i, q, limit)
 	if timed(search.Op) && search.Probe == "" {
-		out.Shape, out.Weight = s.classify(search.Due, q), search.Weight
+		out.Shape, out.Weight = s.classify(search, q), search.Weight
 		if out.Class = out.Shape; scope.deep {
 			out.Class = Deep
 		}
@@ -106,11 +130,17 @@ func (s *searchChecker) check(i int) Outcome {
 	whole := claimsWhole(search.Answer, limit)
 	checkShape(s.checker, r, search.Answer, limit, q.PlainTerms())
 	s.checkOrder(r, i)
+	// A gap in a list of follows can cost posts of any date.
+	isWholeAt := func(t time.Time) bool { return whole || search.As == "" && isAboveGap(search.Answer, limit, t) }
+	admitting := q
+	if search.As != "" {
+		admitting = s.checkTimeline(r, search, q, whole)
+	}
 	for _, result := range search.Answer.Results {
-		s.checkResult(r, q, result, whole || isAboveGap(search.Answer, limit, result.Time))
+		s.checkResult(r, admitting, result, isWholeAt(result.Time))
 	}
 	if p := s.firstLacking(i, q, limit, scope); p != nil {
-		s.lack(r.about(p.placements, q.reads), &out, whole || isAboveGap(search.Answer, limit, p.time), p.String())
+		s.lack(r.about(p.placements, q.reads), &out, isWholeAt(p.time), p.String()+p.editsSent())
 	}
 	return out
 }
@@ -120,11 +150,18 @@ func (s *searchChecker) checkResult(r request, q *query, result *history.Post, w
 	if judged.kind != "" {
 		s.blame(r, judged.kind, "post %q %.200q: %s", result.ID, result.Text, judged.detail)
 	}
-	if !q.Admits(result.Author, result.Time) || q.verdict(judged.place, result.Text) == match.No {
+	listed := judged.place
+	if judged.edited {
+		listed = -1
+	}
+	if !q.Admits(result.Author, result.Time) || q.verdict(listed, result.Text) == match.No {
 		s.blame(r, NotMatching, "post %q %q of %s", result.ID, result.Text, result.Time.Format(time.RFC3339Nano))
 	}
 	if judged.place < 0 {
 		return
+	}
+	if judged.edited {
+		s.checkText(r, q, result, whole)
 	}
 	// Without a quorum the tombstone may be out of reach, and the flag says so.
 	if p := s.posts.at(judged.place); isDue(p.deleteSaved, r.Start) && (whole || r.Audit && !s.Run.BeyondPromise) {
@@ -188,11 +225,15 @@ func sampleOf(q *query) Class {
 	return ""
 }
 
-func (s *searchChecker) classify(due time.Duration, q *query) Class {
+func (s *searchChecker) classify(search *history.Search, q *query) Class {
 	hot := slices.ContainsFunc(s.Events, func(e history.Event) bool {
-		return due >= e.From && due < e.To && slices.Contains(q.Required, e.Tag)
+		return search.Due >= e.From && search.Due < e.To && slices.Contains(q.Required, e.Tag)
 	})
 	switch several := len(q.Required) > 1; {
+	case search.Loose:
+		return Loose
+	case search.As != "":
+		return Timeline
 	case len(q.From) > 1 && len(q.Required)+len(q.Either) == 0:
 		return AuthorsAlone
 	case len(q.From) > 1:

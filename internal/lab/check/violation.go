@@ -21,6 +21,9 @@ const (
 	Lost         Kind = "saved write lost"
 	DeletedBack  Kind = "deleted post back"
 	DeletedStill Kind = "deleted post in a flagged audit"
+	OldText      Kind = "outdated text"
+	OldTextStill Kind = "outdated text in a flagged audit"
+	UnfollowLost Kind = "unfollow lost"
 	BadReceipt   Kind = "bad receipt"
 	StuckWrite   Kind = "write did not resume"
 
@@ -30,6 +33,7 @@ const (
 	Forged         Kind = "forged or altered result"
 	NeverPublished Kind = "result never published"
 	NotMatching    Kind = "result does not match"
+	BadForms       Kind = "wrong forms in a loose search"
 
 	Late      Kind = "answer over 2 s"
 	NoAnswer  Kind = "no answer"
@@ -51,9 +55,10 @@ const (
 // run itself that is at fault.
 func (k Kind) Promise() int {
 	switch k {
-	case SilentGap, Lost, DeletedBack, DeletedStill, BadReceipt, StuckWrite, LingeringWrite:
+	case SilentGap, Lost, DeletedBack, DeletedStill, BadReceipt, StuckWrite, LingeringWrite,
+		OldText, OldTextStill, UnfollowLost:
 		return 1
-	case Forged, NeverPublished, NotMatching:
+	case Forged, NeverPublished, NotMatching, BadForms:
 		return 2
 	case Late, NoAnswer, BadShards, BadPage, LingeringFlag:
 		return 3
@@ -68,7 +73,8 @@ func (k Kind) Promise() int {
 // IsLateness reports whether k only says that something had not happened in time. Every other kind is a wrong
 // answer, which no delay excuses.
 func (k Kind) IsLateness() bool {
-	return slices.Contains([]Kind{Lost, DeletedStill, StuckWrite, LingeringWrite, LingeringFlag, Late, NoAnswer}, k)
+	late := []Kind{Lost, DeletedStill, OldTextStill, StuckWrite, LingeringWrite, LingeringFlag, Late, NoAnswer}
+	return slices.Contains(late, k)
 }
 
 // Violation is one broken promise. Whatever came from a peer or a post is quoted
@@ -158,6 +164,8 @@ type request struct {
 	// placements are where the post that it is blamed for was saved, or is pending.
 	placements []history.Placement
 	author     string
+	// followsNobody is set for a timeline whose list may be empty, so that it has no shard to read.
+	followsNobody bool
 }
 
 func searchRequest(s *history.Search) request {
@@ -212,7 +220,7 @@ func (c *checker) blame(r request, kind Kind, format string, args ...any) {
 		detail += "; " + c.describePlacement(at)
 	}
 	var cause string
-	if !r.partial && (kind == SilentGap || kind == DeletedBack) {
+	if !r.partial && (kind == SilentGap || kind == DeletedBack || kind == OldText) {
 		cause = c.causeOf(r)
 	}
 	c.found.add(Violation{

@@ -117,13 +117,22 @@ func (c *checker) checkReceipt(result *Result, r request, receipt history.Receip
 			return
 		}
 	}
-	words := match.Query{Required: match.Words(p.text)}
+	// Once a post is edited, its receipt may be that of any text.
+	isOfEdit := func(e *edit) bool { return e.first.Start <= r.End && unplaced(e.text, receipt) == "" }
+	if term := unplaced(p.text, receipt); term != "" && !slices.ContainsFunc(p.edits, isOfEdit) {
+		c.blame(r, BadReceipt, "%s with no shard for %q%s", p, term, p.editsSent())
+	}
+}
+
+// unplaced gives a word of the text for which the receipt has no shard, if there is one.
+func unplaced(text string, receipt history.Receipt) string {
+	words := match.Query{Required: match.Words(text)}
 	for _, term := range words.PlainTerms() {
 		if !slices.ContainsFunc(receipt.Shards, func(at history.Placement) bool { return at.Term == term }) {
-			c.blame(r, BadReceipt, "%s with no shard for %q", p, term)
-			return
+			return term
 		}
 	}
+	return ""
 }
 
 // pending returns the request with what a post waits for. Until some word has it, that is its author's gate or shard.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strconv"
 )
 
 // A history file is a gob stream of frames. The first holds the Run and the
@@ -113,7 +114,8 @@ func restore[V any](list *[]V, known []V, refs *[]uint32) bool {
 type digest [16]byte
 
 func postDigest(p *Post) digest {
-	return digestOf(uint64(p.Time.UnixNano()), p.Signed, p.Signature, p.ID, p.Author, p.Text)
+	edited := strconv.FormatInt(p.Edited.UnixMicro(), 10)
+	return digestOf(uint64(p.Time.UnixNano()), p.Signed, p.Signature, p.ID, p.Author, p.Text, edited)
 }
 
 func profileDigest(p *Profile) digest {

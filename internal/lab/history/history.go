@@ -113,6 +113,9 @@ type Record struct {
 	Publishes []Publish
 	Polls     []Poll
 	Deletes   []Delete
+	Edits     []Edit
+	Follows   []Follow
+	Listings  []Listing
 	Updates   []Update
 	Searches  []Search
 	Lookups   []Lookup
@@ -152,6 +155,9 @@ func (e Past) addTo(r *Record)     { r.Past = e }
 func (e Publish) addTo(r *Record)  { r.Publishes = append(r.Publishes, e) }
 func (e Poll) addTo(r *Record)     { r.Polls = append(r.Polls, e) }
 func (e Delete) addTo(r *Record)   { r.Deletes = append(r.Deletes, e) }
+func (e Edit) addTo(r *Record)     { r.Edits = append(r.Edits, e) }
+func (e Follow) addTo(r *Record)   { r.Follows = append(r.Follows, e) }
+func (e Listing) addTo(r *Record)  { r.Listings = append(r.Listings, e) }
 func (e Update) addTo(r *Record)   { r.Updates = append(r.Updates, e) }
 func (e Search) addTo(r *Record)   { r.Searches = append(r.Searches, e) }
 func (e Lookup) addTo(r *Record)   { r.Lookups = append(r.Lookups, e) }

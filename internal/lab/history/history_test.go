@@ -29,6 +29,7 @@ func everything() []Entry {
 		Member{ID: "a"}, Fault{Kind: "cut", Peers: []int{1}}, Event{Tag: "#t"}, Phase{Name: Idle},
 		Past{Authors: 1, Posts: 2, Texts: []string{"old"}, Until: testRun.Epoch},
 		Publish{Text: "q", Receipt: receipt}, Poll{Receipt: receipt}, Delete{ID: "id"}, Update{Version: 2},
+		Edit{ID: "id"}, Follow{Followed: true}, Listing{Targets: []string{"key"}},
 		search("q"), search("altered"), search("q"),
 		Lookup{Key: "key", Answer: Answer[Profile]{Results: []*Profile{{Key: "key", Version: 2}}}},
 		Uploads{Peers: []Upload{{Peer: 1, Repair: 9}}}, Stores{Peers: []Store{{Bytes: 1}}}, Copies{Ranges: [6]int{5: 1}},

@@ -41,6 +41,8 @@ const (
 	Pending = "pending"
 	Saved   = "saved"
 	Refused = "refused"
+	// NoSuchPost is the state of an edit whose post was called deleted or unknown.
+	NoSuchPost = "no such post"
 )
 
 // The states of a shard in an answer.
@@ -57,6 +59,7 @@ type Post struct {
 	ID        string    `json:"id"`
 	Author    string    `json:"author"`
 	Time      time.Time `json:"time"`
+	Edited    time.Time `json:"edited,omitzero"`
 	Text      string    `json:"text"`
 	Signed    []byte    `json:"signed"`
 	Signature []byte    `json:"signature"`
@@ -81,6 +84,7 @@ type SignedVersion = api.SignedVersion
 
 // Answer is a page of posts or of profiles.
 type Answer[T Post | Profile] struct {
+	Query   string  `json:"query"` // the one that a loose search ran
 	Results []*T    `json:"results"`
 	Partial bool    `json:"partial"`
 	Next    string  `json:"next"` // empty for null
@@ -170,6 +174,31 @@ type Delete struct {
 	State string
 }
 
+// Edit gives a post a new text. Like a Delete it is also recorded before it is sent, and a pending one
+// again when its peer no longer lists it, or in the audit. The entries of one edit have the same Due.
+type Edit struct {
+	Op
+	ID, Text    string
+	State, Held string
+}
+
+// Follow is one attempt at having Key follow or unfollow Target. It is also recorded before it is sent.
+// The entries of one change, with its repeats on the same peer, have the same Due.
+type Follow struct {
+	Op
+	Key, Target string
+	Followed    bool
+	State       string
+}
+
+// Listing is a read of whom Key follows. It has an Err if the list could not be read.
+type Listing struct {
+	Op
+	Key     string
+	Targets []string
+	Gap     bool // it says that records may be lost
+}
+
 // Update is a change of profile.
 type Update struct {
 	Op
@@ -185,6 +214,9 @@ type Search struct {
 	Query  string
 	Limit  int // zero for the default
 	Cursor string
+	Loose  bool
+	// As is the key whose follows from:following stands for.
+	As string
 	// Probe is the id of a post that this search looks for, again and again
 	// from its publishing on, to time when it becomes findable. Probes are
 	// checked like any search but count in no class.
@@ -209,6 +241,8 @@ type Occasion string
 const (
 	Opening      Occasion = "first after opening"
 	KeptMajority Occasion = "range that kept its majority"
+	// AfterChange checks an edit or a follow that has just become due. It has no target.
+	AfterChange Occasion = "after a change"
 )
 
 // Lookup is a search for people if it has a Query, or else a read of the

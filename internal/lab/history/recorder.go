@@ -41,11 +41,19 @@ func (r *Recorder) Add(entries ...Entry) {
 	for _, e := range entries {
 		e.addTo(&r.next.Entries)
 		r.waiting++
-		// A delete that a crash hid would make its post look lost.
-		if _, isDelete := e.(Delete); isDelete || r.waiting >= frameEntries {
+		if takesAway(e) || r.waiting >= frameEntries {
 			r.write()
 		}
 	}
+}
+
+// takesAway reports whether something would look lost if a crash hid the entry.
+func takesAway(e Entry) bool {
+	switch e.(type) {
+	case Delete, Edit, Follow:
+		return true
+	}
+	return false
 }
 
 // Flush writes out what was added so far.

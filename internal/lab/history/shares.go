@@ -13,6 +13,7 @@ func (r *Record) Writes() Record {
 	w := Record{
 		Lost: r.Lost, Members: r.Members, Faults: r.Faults,
 		Publishes: slices.Clone(r.Publishes), Polls: slices.Clone(r.Polls), Deletes: r.Deletes, Updates: r.Updates,
+		Edits: r.Edits, Follows: r.Follows,
 	}
 	for i := range w.Publishes {
 		w.Publishes[i].Receipt.Shards = nil
@@ -41,5 +42,6 @@ func (r *Record) WithoutRequests() Record {
 	rest := *r
 	rest.Others, rest.Past.Texts = nil, nil
 	rest.Publishes, rest.Polls, rest.Deletes, rest.Updates, rest.Searches, rest.Lookups = nil, nil, nil, nil, nil, nil
+	rest.Edits, rest.Follows, rest.Listings = nil, nil, nil
 	return rest
 }

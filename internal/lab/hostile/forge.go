@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"math/big"
 	"slices"
@@ -85,7 +86,7 @@ func textOf(genuine *posting.Record) string {
 	if genuine.Kind == posting.Profile {
 		return genuine.Username
 	}
-	return genuine.Text
+	return cmp.Or(genuine.Text, "\u2205") // a follow has no text
 }
 
 // post signs a text that is known to be valid.

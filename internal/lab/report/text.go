@@ -7,6 +7,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/murmur-search/murmur/internal/lab/check"
 	"github.com/murmur-search/murmur/internal/lab/history"
 )
 
@@ -59,6 +60,10 @@ func (r *Report) figureTable() table {
 	figure("checked", "%d answers (%d in the audit), %d results, %d signatures, %d receipts, %d refusals",
 		c.Answers, c.Audits, c.Results, c.Signatures, c.Receipts, c.Refusals)
 	figure("posts", "%d loaded, %d published", c.PastPosts, r.result.Published)
+	if n := r.result.Changes; n != (check.Changes{}) {
+		figure("changes", "%d edits, %d follows and %d unfollows saved; %d lists of follows read",
+			n.Edits, n.Follows, n.Unfollows, n.Lists)
+	}
 	figure("timed searches", "%d: %d partial, %d failed; lacking a due post: %d flagged, %d silent",
 		a.Timed, a.Partial, a.Failed, a.Flagged, a.Silent)
 	if a.Partial > 0 {

@@ -19,7 +19,7 @@ const (
 
 var classes = []check.Class{
 	check.OneWord, check.SeveralWords, check.HotTag, check.HotPlusWord, check.People, check.Deep,
-	check.EitherWord, check.AmongAuthors, check.AuthorsAlone,
+	check.EitherWord, check.AmongAuthors, check.AuthorsAlone, check.Loose, check.Timeline,
 }
 
 // Answers counts the searches that were timed: those of the open loop whose own

@@ -132,9 +132,11 @@ func (r *runner) auditRound(round int) {
 	}
 	writes.Wait()
 	r.sleep(dueAfter)
+	r.auditFollows(rng)
 	r.auditSearches(round)
 	r.auditReceipts()
 	r.auditDeletes(rng)
+	r.auditEdits()
 }
 
 // auditReceipts asks after the posts that were pending. A receipt may take a search, and asking one
@@ -189,6 +191,10 @@ func (r *runner) auditor(pick uint64) (client, bool) {
 	return c, ok
 }
 
+func (r *runner) isAuditOver() bool {
+	return r.ctx.Err() != nil || len(r.Hosts) > 0 && r.now() > r.Settings.For+r.Settings.Settle+AuditWindow-dueAfter
+}
+
 func (r *runner) auditSearches(round int) {
 	rng := r.plan.Rand("audit searches", round*r.fleet.Machines()+r.Machine)
 	finds, ordinary := r.findQueries(rng), r.load.AuditQueries(r.Settings.AuditSearches, r.Machine)
@@ -200,7 +206,7 @@ func (r *runner) auditSearches(round int) {
 	searches.SetLimit(r.auditWidth())
 	for i, query := range slices.Concat(finds, ordinary) {
 		c, ok := r.auditor(rng.Uint64())
-		if !ok || r.ctx.Err() != nil || len(r.Hosts) > 0 && r.now() > r.Settings.For+r.Settings.Settle+AuditWindow-dueAfter {
+		if !ok || r.isAuditOver() {
 			break
 		}
 		pages := 1
@@ -234,6 +240,13 @@ func (r *runner) findQueries(rng *rand.Rand) []string {
 		if query, ok := workload.FindQuery(p.text, p.time); ok {
 			queries = append(queries, query)
 		}
+	}
+	edits := r.edits.all()
+	if most := r.Settings.AuditPosts; most > 0 {
+		edits = edits[:min(most, len(edits))]
+	}
+	for _, e := range edits {
+		queries = append(queries, e.queries...)
 	}
 	return queries
 }

@@ -62,12 +62,15 @@ func (c client) identity(ctx context.Context, session *fleet.Session, author int
 func (c client) search(due time.Duration, request api.Request, probe string) history.Search {
 	entry := history.Search{
 		Query: request.Query, Limit: request.Limit, Cursor: request.Cursor, Probe: probe, Occasion: c.occasion,
-		Weight: c.weight,
+		Weight: c.weight, Loose: request.Loose, As: request.As,
 	}
 	op, calls, bytes := c.tracedCall(due, func(ctx context.Context, s *fleet.Session) error {
 		answer, err := s.Client.Search(ctx, request)
 		entry.Answer = recordAnswer(answer, func(p api.Post) history.Post {
-			return history.Post{ID: p.ID, Author: p.Author, Time: p.Time, Text: p.Text, Signed: p.Signed, Signature: p.Signature}
+			return history.Post{
+				ID: p.ID, Author: p.Author, Time: p.Time, Edited: p.Edited, Text: p.Text,
+				Signed: p.Signed, Signature: p.Signature,
+			}
 		})
 		return err
 	})
@@ -161,6 +164,13 @@ func (c client) poll(id string) history.Poll {
 	return entry
 }
 
+// announcement is recorded before a write that takes something away. Should this machine lose
+// power then, the record must explain why that is gone.
+func (c client) announcement(due time.Duration, s *fleet.Session) history.Op {
+	now := c.now()
+	return history.Op{Due: due, Start: now, End: now, Peer: c.peer.Index, Generation: s.Generation, Own: history.Away}
+}
+
 func (c client) remove(due time.Duration, author int, id string) history.Delete {
 	entry := history.Delete{ID: id}
 	entry.Op = c.call(due, func(ctx context.Context, s *fleet.Session) error {
@@ -168,11 +178,7 @@ func (c client) remove(due time.Duration, author int, id string) history.Delete 
 		if err != nil {
 			return err
 		}
-		// Should this machine lose power now, the record must explain why the post is gone.
-		now := c.now()
-		c.rec.Add(history.Delete{ID: id, Op: history.Op{
-			Due: due, Start: now, End: now, Peer: c.peer.Index, Generation: s.Generation, Own: history.Away,
-		}})
+		c.rec.Add(history.Delete{ID: id, Op: c.announcement(due, s)})
 		state, err := s.Client.Delete(ctx, id, name)
 		entry.State = string(state)
 		return err
@@ -212,6 +218,7 @@ func isRefusal(err error) bool {
 
 func recordAnswer[From any, To history.Post | history.Profile](answer api.Answer[From], convert func(From) To) history.Answer[To] {
 	recorded := history.Answer[To]{Partial: answer.Partial, Took: time.Duration(answer.TookMS * float64(time.Millisecond))}
+	recorded.Query = answer.Query
 	if answer.Next != nil {
 		recorded.Next = *answer.Next
 	}

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/lab/check"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/report"
@@ -60,6 +61,7 @@ func small(t *testing.T, name string, assignments ...string) scenario.Settings {
 	s, err := scenario.Load(name)
 	// The tests' limits were set for the harsher workload, with a new device for each post, and free keys.
 	usual := []string{"mode=virtual", "peers=20", "for=30s", "audit-searches=20", "own-devices=off", "key-time=0s"}
+	usual = append(usual, "all-requests=off")
 	for _, assignment := range append(usual, assignments...) {
 		err = errors.Join(err, s.Assign(assignment))
 	}
@@ -90,6 +92,31 @@ func TestASmallStormIsFullyRecorded(t *testing.T) {
 	} {
 		if n <= 0 {
 			t.Errorf("no %s were recorded", what)
+		}
+	}
+}
+
+func TestASmallStormKeepsItsEditsFollowsAndForms(t *testing.T) {
+	t.Parallel()
+	r := mustPass(t, small(t, "storm", "peers=40", "data=10", "load=10", "for=45s", "all-requests=on"))
+	if n := check.Run(r).Changes; min(n.Edits, n.Follows, n.Unfollows, n.Lists) == 0 {
+		t.Errorf("too little was checked: %+v", n)
+	}
+	// The checker must object to the real peers' answers if the record says otherwise.
+	for kind, spoil := range map[check.Kind]func(*history.Record){
+		check.Forged:      func(r *history.Record) { r.Edits = nil },
+		check.NotMatching: func(r *history.Record) { r.Follows = nil },
+		check.UnfollowLost: func(r *history.Record) {
+			const later = 20 * time.Second
+			for _, f := range r.Follows {
+				f.Followed, f.Due, f.Start, f.End = false, f.Due+later, f.Start+later, f.End+later
+				r.Follows = append(slices.Clip(r.Follows), f)
+			}
+		},
+	} {
+		spoiled := *r
+		if spoil(&spoiled); check.Run(&spoiled).Counts[kind] == 0 {
+			t.Errorf("no %q in a spoiled record", kind)
 		}
 	}
 }

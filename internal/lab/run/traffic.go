@@ -127,7 +127,7 @@ func (r *runner) sendImports() {
 }
 
 func (c client) send(request workload.Request) {
-	page := api.Request{Query: request.Query}
+	page := api.Request{Query: request.Query, Loose: request.Loose}
 	c.weight = request.Weight
 	switch request.Kind {
 	case workload.Search:
@@ -161,6 +161,11 @@ func (c client) send(request workload.Request) {
 		c.write(request, backdated)
 	case workload.DeletePast:
 		c.removePast(request.Past)
+	case workload.Follow:
+		c.followAndReverse(request)
+	case workload.Timeline:
+		page.As = c.keyOf(request.Author)
+		c.search(request.Due, page, "")
 	}
 }
 
@@ -198,6 +203,7 @@ func (c client) write(request workload.Request, backdated time.Time) (post, bool
 	if request.Probe {
 		c.requests.Go(func() { c.probe(p, request.Pick+1, request.Extra) })
 	}
+	c.editLater(p, request)
 	if request.DeleteAfter > 0 && c.until(request.Due+request.DeleteAfter) {
 		// From another of the author's devices, as likely as not.
 		if other, ok := c.sender(request.Pick+request.Pick%2, request.Extra); ok {

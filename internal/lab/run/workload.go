@@ -16,7 +16,7 @@ func newWorkload(c *Config, rules network.Rules) (*workload.Workload, error) {
 		Seed: s.Seed, Peers: s.Peers, Load: s.Load, From: s.TrafficFrom(), Duration: s.For, Epoch: c.Epoch, Corpus: c.Corpus,
 		Network: rules.ID(), Work: s.Work, PostsPerPeer: s.Data, Imports: s.Import,
 		Events: events(s), Words: s.Words, Surges: s.Surges, BareSurges: s.BareSurges, Comb: s.Comb,
-		Ladder: s.Ladder, Pairs: s.Pairs,
+		Ladder: s.Ladder, Pairs: s.Pairs, AllRequests: s.AllRequests,
 		Operators: workload.Operators{Either: s.Either, Among: s.Among, Alone: s.Alone, Followed: s.Followed},
 	}
 	if s.IsSample() {

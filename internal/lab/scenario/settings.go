@@ -90,6 +90,7 @@ type Settings struct {
 	Import               int
 	Burst, Suggestions   bool
 	OwnDevices           bool
+	AllRequests          bool
 
 	Ladder int
 	Pairs  float64
@@ -184,6 +185,7 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(toggle{&s.Suggestions}, "suggestions", "a request for suggestions follows an empty answer, as on the page")
 	f.Var(toggle{&s.OwnDevices}, "own-devices",
 		"an author with past posts writes as from the device that sent them; otherwise nearly every post has a new one")
+	f.Var(toggle{&s.AllRequests}, "all-requests", "members also edit posts, follow, read timelines and search loosely")
 	f.Var(toggle{&s.Burst}, "burst", "one author publishes three times the rate at once")
 
 	f.Var(share{&s.Either, 1}, "either", "share of ordinary searches that join words with OR")

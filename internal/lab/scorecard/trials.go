@@ -39,7 +39,9 @@ var trials = []trial{
 	{name: ladder, scenario: "ladder", seeds: 1, cores: 4, memory: 12, set: []string{"for=45s"}},
 	{name: crowd, scenario: "crowd", seeds: 1, cores: 3, memory: 8},
 	{name: tenfold, scenario: "storm", seeds: 1, cores: 4, memory: 8,
-		set: []string{"mode=virtual", "peers=400", "load=10", "data=30", "warmup=25s", "lead-in=10s", "for=60s"}},
+		set: []string{
+			"mode=virtual", "peers=400", "load=10", "data=30", "warmup=25s", "lead-in=10s", "for=60s", "all-requests=off",
+		}},
 	{name: Tail + "-common", scenario: "tail-common", seeds: 1, cores: 11, memory: 18},
 	{name: Tail + "-words", scenario: "tail-words", seeds: 1, cores: 6, memory: 9},
 	{name: Tail + "-tag", scenario: "tail-tag", seeds: 1, cores: 5, memory: 9},

@@ -45,6 +45,8 @@ type Config struct {
 	Words int
 
 	Operators Operators
+	// AllRequests adds edits, follows, timelines and loose searches.
+	AllRequests bool
 
 	Events    []Event
 	LongLists []LongList
