@@ -12,7 +12,7 @@
 **Fix.** Both list once, before they submit the purge, and delete nothing else. The second listing had been needless since [the peer sees an app's purge through](purge-saved-before-children-and-for-apps.md).
 The page asks only for the newest hundred, by a search, which also works after an accepted loss. It now waits until the purge is `saved`, and counts no follow as a post.
 
-**A failed attempt.** Moving the export in front of the purge passed our test. But the purge then came up to 10 s after the click, and took the same post. The tester's script showed that.
+**A failed attempt.** Moving the export in front of the purge passed our test. But the purge then came up to 10 s after the click, and took the same post. The tester's script showed that. One page of a hundred then failed on a poor link, as an older test showed. So there the page takes the last minute's posts one at a time.
 
 **Cost.** The page's purge does not begin while the posts cannot be listed, as with the command, and gives no count over a hundred. The count lacks a post that another device saved just before the purge. That post is still deleted.
 

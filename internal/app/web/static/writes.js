@@ -5,6 +5,9 @@ import { keyOrName } from "./identity.js";
 import { writeWithKey } from "./ownkey.js";
 import { loadPending, pendingWrites, postOf } from "./outbox.js";
 
+// A post that is older by this clock is surely not ahead of the network's.
+const mayBeAheadMs = 60_000;
+
 export async function sendPost(identity, post) {
   if (identity.isOwn) return (await writeWithKey(identity.key, { post })).post;
   return call("POST", "/v1/posts", { body: { ...post, as: keyOrName(identity) } });
@@ -33,7 +36,15 @@ export const unsavedOf = (key) =>
 /** Lists by id a key's pending records and its newest posts, among which are any that are dated ahead. */
 export async function latestOfOwnKey(key) {
   await loadPending();
-  const answer = await call("GET", "/v1/search", { query: { q: `from:${key}`, limit: 100, unmuted: true } });
-  if (isUnsettled(answer)) asHarmless(new APIError({ code: "unavailable", message: "could not list your posts; try again" }));
-  return { records: new Map([...unsavedOf(key), ...answer.results].map((record) => [postOf(record), record])), areAll: !answer.next };
+  const page = (query) => call("GET", "/v1/search", { query: { q: `from:${key}`, unmuted: true, ...query } });
+  let answer = await page({ limit: 100 });
+  const posts = isUnsettled(answer) ? [] : answer.results;
+  // A poor link carries one post at a time.
+  for (let cursor = isUnsettled(answer) ? "" : null; cursor !== null; ) {
+    answer = await page({ limit: 1, patient: true, cursor });
+    if (isUnsettled(answer)) asHarmless(new APIError({ code: "unavailable", message: "could not list your posts; try again" }));
+    posts.push(...answer.results);
+    cursor = answer.results.some(({ time }) => Date.parse(time) < Date.now() - mayBeAheadMs) ? null : answer.next ?? null;
+  }
+  return { records: new Map([...unsavedOf(key), ...posts].map((record) => [postOf(record), record])), areAll: !answer.next };
 }
