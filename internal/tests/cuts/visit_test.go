@@ -1,6 +1,7 @@
 package cuts_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -45,5 +46,28 @@ func TestAVisitorThatStopsLeavesThreeOfFiveWhole(t *testing.T) {
 func TestKnownBugAVisitorThatCrashesCutsOffThreeOfFive(t *testing.T) {
 	InWorld(t, 5, 100, func(t *testing.T, w *World) {
 		knownbug.Always(t, func() error { return visitThreeOfFive(w, 10*time.Second, w.Kill) })
+	})
+}
+
+// A split side never seats the visitor, and never drops it either.
+func TestKnownBugAVisitorThatStopsCutsOffASplitMajority(t *testing.T) {
+	InWorld(t, 7, 100, func(t *testing.T, w *World) {
+		level := func() standing.Level { return w.Peers[0].Client().Overlay.Standing().Level }
+		time.Sleep(time.Minute)
+		for _, p := range w.Peers[4:] {
+			w.Kill(p)
+		}
+		if time.Sleep(30 * time.Second); level() != standing.Split {
+			t.Fatalf("four of seven are %v", level())
+		}
+		visitor := w.Add()
+		time.Sleep(30 * time.Second)
+		shutDown(w, []*Peer{visitor}, false)
+		knownbug.Always(t, func() error {
+			if time.Sleep(2 * time.Minute); level() == standing.CutOff {
+				return errors.New("two minutes after a newcomer's clean stop, the four are cut off")
+			}
+			return nil
+		})
 	})
 }
