@@ -382,7 +382,7 @@ With `--for 10m` and seed 7502, a cut came 50 s after the network had begun to d
 
 - **No write was pending in the audit,** where the last run left 59. No answer of 36,426 had a silent gap. 7.3% of the timed ones were flagged, from 13%, and 95% of posts were saved within 27 s, from 39.
 - **It still did not pass.** One flagged answer of the audit, for a later page of "the", lacked a post while its holders were busy. And the lab calls any such run invalid, since it counts a real cut's datagrams as lost.
-- The report has one range without a quorum from 156 s to the end. The states of four machines' members are absent or cut short, so the sampler may be at fault.
+- The report has one range without a quorum from 156 s to the end. That is probably the sampler's fault: three of its replicas were on a machine whose samples end at 81 s, and their neighbours still listed them.
 
 ## 100,000 peers after the full size's fixes
 
