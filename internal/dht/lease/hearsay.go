@@ -12,7 +12,7 @@ import (
 
 // seconded leaves out those that list a set which no other does, or peers that two liars can have invented, for as
 // long as the rest may do. The first report is the peer's own.
-func (s *State) seconded(self Self, all []Report, stuck time.Duration) []Report {
+func (s *State) seconded(all []Report, stuck time.Duration) []Report {
 	reports := slices.DeleteFunc(slices.Clone(all), func(r Report) bool { return r.VoteOnly })
 	isSeconded := func(r Report) bool {
 		return !slices.ContainsFunc(r.sets(), func(set Set) bool {
@@ -29,7 +29,7 @@ func (s *State) seconded(self Self, all []Report, stuck time.Duration) []Report 
 	kept := keep(func(r Report) bool { return isSeconded(r) && isSure(slices.Concat(r.sets()...)) })
 	if !slices.ContainsFunc(kept, rooted) {
 		// The rest renew each other's leases, and so are never stuck. But with no past they save nothing.
-		isReal := s.realPeers(all, 2, self.Fenced...)
+		isReal := s.realPeers(all, 2)
 		kept = keep(func(r Report) bool { return isSeconded(r) || r.KnowsItsSets() && isReal(slices.Concat(r.sets()...)) })
 	}
 	tooManyToBeLiars := len(reports)-len(kept) >= s.Named.Replicas().Majority()
@@ -58,11 +58,11 @@ func withoutStrangers(reports []Report, isReal func(Set) bool) []Report {
 }
 
 // realPeers returns whether a set has only peers that too few liars cannot have invented: they are in the peer's own
-// sets, or among those that it has met, or have reported, or are listed by enough members of those sets.
-func (s *State) realPeers(reports []Report, enough int, met ...peerid.Peer) func(Set) bool {
+// sets, or have reported, or are listed by enough members of those sets.
+func (s *State) realPeers(reports []Report, enough int) func(Set) bool {
 	own := slices.Concat(append(s.sets(), s.Named)...)
 	known, listedBy := map[peerid.ID]bool{}, map[peerid.ID][]peerid.ID{}
-	for _, p := range slices.Concat(own, met) {
+	for _, p := range own {
 		known[p.ID] = true
 	}
 	for _, r := range reports {

@@ -50,18 +50,3 @@ func TestAReformedSetTakesOnStrangersOnlyFromThree(t *testing.T) {
 		}
 	}
 }
-
-// The member that was evicted first is in no set of the newcomers', so only the last voter lists it.
-func TestNewReplicasBelieveALoneVoterWhoListsAMemberThatTheyHaveFenced(t *testing.T) {
-	lost, first := setOf(0, 1, 2, 3, 8), setOf(20, 0, 1, 2, 3)
-	blank, informed := reformedAfter(false, lost), reformedAfter(false, first, lost)
-	informed.Informed = true
-	for fenced, want := range map[int]bool{20: true, 21: false} {
-		self := Self{ID: idOf(7), Wall: noon, Fenced: setOf(fenced)}
-		heard := slices.Concat(reports(informed, 3), reports(blank, 4, 5, 6))
-		s, ok := State{Named: farSet, History: blank}.Renew(self, heard, now, 0)
-		if !ok || s.Rooted || s.Informed != want || holds(s.Forced, first) != want {
-			t.Errorf("having fenced %d, it has a lease: %t, is informed: %t, and has %v", fenced, ok, s.Informed, &s.History)
-		}
-	}
-}

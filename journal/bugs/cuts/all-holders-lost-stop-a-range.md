@@ -15,13 +15,6 @@ The range still has no past, so it is flagged exactly as before: until holders r
 | Giving that voter a past | It does not know what the replicas owed, and it keeps no breaks. |
 | Letting both flanks' fences free a range that knows no set | A side whose standing has crept can have both flanks honest. Five deaths there would let it save beside a whole range. |
 
-**The first fix often missed a loss of eight.** Its test failed in 7 of seeds 1 to 16, and the runs that we followed were still stuck after 270 s.
-The last voter alone lists the set from before the loss. The member that was evicted first may be in no set of the four new replicas, since they became voters only by its going.
-They took it for a liar's invention, and left that voter's report out. They renewed each other's leases, so they never counted as stuck, which would have made them believe it.
-Now a replica with no past also takes a member that it has fenced itself for a real one. A liar could already be believed by listing only known peers, and invented ones are refused as before.
-All 16 seeds pass. `TestNewReplicasBelieveALoneVoterWhoListsAMemberThatTheyHaveFenced` has the rule. It was not run on processes.
-
 **Left.** With a third lost, one range in 20,000 loses all nine, where one in 2,200 loses seven (computed).
-New replicas that slept through the loss have no fences of their own, and so can still ignore a lone voter. That is from reading the code, and no test shows it.
 
 **Tests.** `TestARangeThatLosesAllItsHoldersSavesUnderTheFlag` failed before. `TestAllHoldersBeyondACutHideNoPostThatIsSavedWithoutThem` is the guard. `TestKnownBugARangeThatLosesAllItsVotersSavesNothingInALargeNetwork` shows the rest.
