@@ -387,3 +387,11 @@ With `--for 10m` and seed 7502, a cut came 50 s after the network had begun to d
 ## 100,000 peers after the full size's fixes
 
 **Questions.** Since the last run of this size, gates' checks have an upload share of their own, searches borrow beside a backlog, sleepers rejoin later, and fences and joins have changed. On a second new seed, are the promises still kept? Do posts still wait for their writer's own turn, and does the busiest upload stay under 1 Mbit/s?
+
+**Answers,** at b52e44fc with seed 9741, on 27 machines. It was valid in every stage, slowed 16 times, and took 96 core-hours in its stages. **It failed.**
+
+- No write was pending, and no answer of 859,351 had a silent gap. Searches took 144 / 490 ms, with 0.54% flagged, and posts 0.65 / 4.2 s. The busiest upload was 982 kbit/s.
+- **14 flagged answers of the audit lacked a post.** All were for "the", in its first seconds. So [letting searches borrow](../bugs/load/backlog-stops-votes-on-silent-lanes.md) is not the whole cure, and the last run's pass was in part luck.
+- **One of those showed six posts that had been deleted about 50 s before.** [That has an entry](../bugs/searches/flagged-answer-shows-deleted-posts-after-a-silence.md).
+- 114 slow posts named their writer's own turn, against 117, and their p95 fell from 35 to 19 s. That is too little to confirm the gates' fix.
+- A peer took 17.7 ms of processor time a second, against 13.2. These machines lost twice as much to their hosts and were of another kind, so we cannot say whether the code costs more.
