@@ -135,6 +135,15 @@ func TestARangeThatLosesAllItsHoldersSavesUnderTheFlag(t *testing.T) {
 	}
 }
 
+func TestARangeThatLosesAllButOneVoterFlagsWhatItSaves(t *testing.T) {
+	for range 8 { // nearly half save nothing
+		if saveAfterLosing(t, 8) == nil {
+			return
+		}
+	}
+	t.Error("none of the ranges has saved a post")
+}
+
 // The last voter alone lists the member that was evicted first, so the new replicas can take that for an invention.
 func TestKnownBugARangeThatLosesAllButOneVoterCanSaveNothing(t *testing.T) {
 	knownbug.InOneOf(t, 14, func(t *testing.T) error { return saveAfterLosing(t, 8) })

@@ -1,6 +1,6 @@
 # A range that lost all its holders saved nothing
 
-Fixed unless all nine voters are lost. **Found by** the project's own documents.
+Fixed for a loss of seven voters, but not of eight or nine. **Found by** the project's own documents.
 
 **How it showed.** From 435 members on, seven neighbours died, and posts for their range stayed pending for a day. Five were enough if both standbys had yet to make a copy.
 
@@ -28,6 +28,6 @@ They take it for a liar's invention, and leave that voter's report out. They ren
 
 Neither is traced. The cure does change what the first one's replicas believe. Nobody is fenced in the second, so there it probably only drew another schedule, which shows a fault that is there without it.
 
-**Left.** With a third lost, one range in 20,000 loses all nine, where one in 2,200 loses seven (computed).
+**Left.** Losses of eight and nine. With a third lost, one range in 20,000 loses all nine, where one in 2,200 loses seven (computed).
 
 **Tests.** `TestARangeThatLosesAllItsHoldersSavesUnderTheFlag` failed before. `TestAllHoldersBeyondACutHideNoPostThatIsSavedWithoutThem` is the guard. `TestKnownBugARangeThatLosesAllItsVotersSavesNothingInALargeNetwork` shows the rest.
