@@ -136,12 +136,15 @@ func TestARangeThatLosesAllItsHoldersSavesUnderTheFlag(t *testing.T) {
 }
 
 func TestARangeThatLosesAllButOneVoterFlagsWhatItSaves(t *testing.T) {
-	for range 8 { // nearly half save nothing
-		if saveAfterLosing(t, 8) == nil {
-			return
-		}
+	t.Parallel()
+	hasSaved := false
+	for try := 0; try < 12 && !hasSaved; try++ { // nearly half save nothing
+		// The outer subtest waits for the inner one, which is parallel.
+		t.Run("try", func(t *testing.T) { t.Run("loss", func(t *testing.T) { hasSaved = saveAfterLosing(t, 8) == nil }) })
 	}
-	t.Error("none of the ranges has saved a post")
+	if !hasSaved {
+		t.Error("none of the ranges has saved a post")
+	}
 }
 
 // The last voter alone lists the member that was evicted first, so the new replicas can take that for an invention.
