@@ -395,3 +395,11 @@ With `--for 10m` and seed 7502, a cut came 50 s after the network had begun to d
 - **One of those showed six posts that had been deleted about 50 s before.** [That has an entry](../bugs/searches/flagged-answer-shows-deleted-posts-after-a-silence.md).
 - 114 slow posts named their writer's own turn, against 117, and their p95 fell from 35 to 19 s. That is too little to confirm the gates' fix.
 - A peer took 17.7 ms of processor time a second, against 13.2. These machines lost twice as much to their hosts and were of another kind, so we cannot say whether the code costs more.
+
+## 20,000 peers with edits, follows and loose searches
+
+**Question.** No run with lanes, relays and partial tables has had those requests. Do edits and their retractions keep the promises there? 4,000 peers have no flare of 12,000 searches a second, so this takes 20,000.
+
+## Failing machines on five new seeds
+
+**Question.** Does `run machines` keep the promises on 2,000 peers, on five seeds? Each run takes over an hour and 8 GB, so they run side by side on machines of their own.
