@@ -31,7 +31,9 @@ type Strain struct {
 	Waited            time.Duration
 	// So many real Datagrams were sent to it, and some were Lost on the way or in a full socket.
 	Datagrams, Lost int64
-	LiveBytes       uint64
+	// Outages counts the machines that were heard again after a cut. What those had sent meanwhile is left out.
+	Outages   int64
+	LiveBytes uint64
 }
 
 func (e Strain) addTo(r *Record) { r.Strains = append(r.Strains, e) }

@@ -127,6 +127,13 @@ func (r *Report) addNotes() {
 	if lost := r.record.Lost; len(lost) > 0 {
 		note("The history of machines %v is absent or cut short. What they sent last could not be checked.", lost)
 	}
+	var outages int64
+	for _, s := range r.record.Strains {
+		outages += s.Outages
+	}
+	if outages > 0 {
+		note("%d times the real network cut one machine off from another. The figures include those faults.", outages)
+	}
 	if r.Run.Paced {
 		note("Slowed %.1f times: every figure is on the slowed clock, where computing takes that much less time.", r.Slowed)
 	}

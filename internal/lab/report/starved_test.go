@@ -41,6 +41,13 @@ func TestOneStarvedMachineInAnyStageMakesARunInvalid(t *testing.T) {
 	}
 }
 
+func TestARunNamesItsRealCutsAndStaysValid(t *testing.T) {
+	r := New(strained(history.Strain{Stage: history.Traffic, Outages: 3}))
+	if notes := strings.Join(r.Notes, " "); !r.Passed(false) || !strings.Contains(notes, "3 times the real network") {
+		t.Errorf("%s: %s", r.Summary(), notes)
+	}
+}
+
 func TestStarvationExcusesOnlyWaitsThatFollowIt(t *testing.T) {
 	for at, lateIsBroken := range map[time.Duration]int{10 * time.Second: 0, 110 * time.Second: 1} {
 		record := strained(history.Strain{At: at, Stage: history.Recovery, VeryLate: 50})

@@ -56,11 +56,11 @@ func (r *runner) stageUpTo(at time.Duration) history.Stage {
 
 // effort is the machine's counters at one moment.
 type effort struct {
-	real            time.Time
-	cpu, paused     time.Duration
-	stolen          time.Duration
-	late            simnet.Lateness
-	datagrams, lost int64
+	real        time.Time
+	cpu, paused time.Duration
+	stolen      time.Duration
+	late        simnet.Lateness
+	datagrams   simnet.Datagrams
 	// processes has the CPU time of each peer that runs outside the lab's own.
 	processes map[int]time.Duration
 }
@@ -78,7 +78,7 @@ func (r *runner) readEffort() effort {
 	if r.Settings.Mode == scenario.Process {
 		e.processes = r.readProcesses()
 	}
-	if e.datagrams, e.lost = r.fleet.Net.Datagrams(); r.pacer != nil {
+	if e.datagrams = r.fleet.Net.Datagrams(); r.pacer != nil {
 		e.paused = r.pacer.Paused()
 	}
 	return e
@@ -93,7 +93,8 @@ func (s *sampler) sampleStrain(at time.Duration) {
 		Real: now.real.Sub(before.real), CPU: now.cpuSince(before), Paused: now.paused - before.paused,
 		Stolen:  now.stolen - before.stolen,
 		Packets: late.Packets, VeryLate: late.Very, Waited: late.Sum,
-		Datagrams: now.datagrams - before.datagrams, Lost: now.lost - before.lost, LiveBytes: liveBytes(),
+		Datagrams: now.datagrams.Sent - before.datagrams.Sent, Lost: now.datagrams.Lost - before.datagrams.Lost,
+		Outages: now.datagrams.Outages - before.datagrams.Outages, LiveBytes: liveBytes(),
 	}
 	s.Progress.strain.Store(&strain)
 	if s.rec.Add(strain); late.Packets > 0 {

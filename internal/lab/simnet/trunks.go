@@ -42,40 +42,6 @@ type trunks struct {
 	flusher sync.WaitGroup
 }
 
-// flow counts the datagrams to and from one machine. They are numbered, so the receiver can tell how many it lacks.
-type flow struct {
-	sent atomic.Uint32
-
-	mu          sync.Mutex
-	first, last uint32
-	received    int64
-}
-
-func (f *flow) receive(number uint32) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.received++; f.received == 1 {
-		f.first = number // this machine may have come late
-	}
-	f.first, f.last = min(f.first, number), max(f.last, number)
-}
-
-// Datagrams counts the real ones that were sent to this machine, and those of them that it has not got.
-func (n *Network) Datagrams() (sent, lost int64) {
-	if n.trunks == nil {
-		return 0, 0
-	}
-	for i := range n.trunks.flows {
-		f := &n.trunks.flows[i]
-		if f.mu.Lock(); f.received > 0 {
-			numbered := max(f.received, int64(f.last-f.first)+1) // a machine that restarts numbers them anew
-			sent, lost = sent+numbered, lost+numbered-f.received
-		}
-		f.mu.Unlock()
-	}
-	return sent, lost
-}
-
 var datagrams = sync.Pool{New: func() any { return new([labelBytes + MTU + stampBytes]byte) }}
 
 func openTrunks(n *Network, layout Layout) (*trunks, error) {
@@ -137,7 +103,7 @@ func (t *trunks) deliver(datagram []byte, _ netip.AddrPort) {
 	if !ok || s.machine >= uint32(len(t.flows)) {
 		return
 	}
-	if t.flows[s.machine].receive(s.number); int(s.machine) == t.Machine {
+	if t.flows[s.machine].receive(s); int(s.machine) == t.Machine {
 		t.backlog.Store(int64(time.Duration(micros(t.net.now())-s.left) * time.Microsecond))
 	}
 	eachPacket(datagram, func(l label, payload []byte, delay time.Duration) {
