@@ -199,15 +199,14 @@ func (g *gather) lacksFourthContact() bool {
 	return g.holders == nil && len(answers) >= ring.Confirming && !g.Confirmed(answers)
 }
 
-// takeUnproven adds what relays have sent to the pool, for an answer that is flagged anyway. A post
-// whose delete could be due takes two of them, since no shard is there to contradict one liar.
+// takeUnproven adds the posts that relays have sent and that are too new for a delete to be due, for an answer that is
+// flagged anyway. No number of relays speaks for an older one: all may have it from one liar, or from one stale page.
 func (g *gather) takeUnproven() {
-	sent, due := map[posting.ID]int{}, posting.OrderAt(g.networkNow().Add(-hot.NotYetDue-hot.SpareLag))
+	due := posting.OrderAt(g.networkNow().Add(g.knownLag() - hot.NotYetDue - hot.SpareLag))
 	for _, a := range g.Relayed() {
 		page := g.offered.pageOf(&a.Body)
 		page.Matches = slices.DeleteFunc(page.Matches, func(r *posting.Record) bool {
-			sent[r.ID]++
-			return r.Kind == posting.Post && r.ID.Order() <= due && sent[r.ID] < witnesses
+			return r.Kind != posting.Post || r.ID.Order() <= due
 		})
 		g.pool.addPage(page)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/data/posting"
+	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/net/transport"
 	"github.com/murmur-search/murmur/internal/proto/wire"
@@ -149,6 +150,31 @@ func TestOneRelayPutsNoDeletedPostInAFlaggedAnswer(t *testing.T) {
 		w.start()
 		if found, partial := w.search(w.reader, word); len(found) > 0 || !partial || lies.Load() == 0 {
 			w.Errorf("after %d lies the answer has %d posts (partial: %t)", lies.Load(), len(found), partial)
+		}
+	})
+}
+
+// The holders cannot vote, so the roots pass on the longest page that any has sent, and every honest relay has the liar's.
+func TestRelaysPassOnNoDeletedPostOfOneHolder(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		crowd, holders := w.addCrowd(crowdSize), w.holdersOf(wordShard())
+		deleted := must(w.signerOf(w.writer).Post(time.Now().Add(-time.Minute), word))
+		w.plant(holders, shard.Entry{Shard: wordShard(), Record: must(w.signerOf(w.writer).Tombstone(deleted.ID))})
+		var lies, shown atomic.Int32
+		w.corrupt(holders[:1], []trick{on(wire.VoteMethod, func(readCall) (wire.Reply[wire.Page], error) {
+			lies.Add(1)
+			return wire.Reply[wire.Page]{Serving: true, Body: wire.Page{Records: wire.Records{deleted.Raw}}}, nil
+		})})
+		w.corrupt(holders[1:], shun(transport.ErrBusy, always, wire.VoteMethod.Code))
+		w.corrupt(holders, shun(transport.ErrBusy, always, wire.ReadMethod.Code))
+		w.start()
+		throng(crowd, 3*time.Second, func(by *device) {
+			if found, _ := w.pages(by, word, 1); len(found) > 0 {
+				shown.Add(1)
+			}
+		})
+		if shown.Load() > 0 || lies.Load() == 0 {
+			w.Errorf("after %d lies, %d answers show the deleted post", lies.Load(), shown.Load())
 		}
 	})
 }
