@@ -45,6 +45,8 @@ func TestWhatRulingsComeTo(t *testing.T) {
 	const signed, checked, free = wire.Signed, wire.SignedChecked, wire.SignedFree
 	betweenSets := rulingsOf(checked, checked, checked)
 	betweenSets[0].Set = five[:4]
+	bothKinds := rulingsOf(checked, checked, signed, signed)
+	bothKinds[0].Body.Plain, bothKinds[1].Body.Plain = []byte{0}, []byte{1}
 	shown := rulingsOf(free, wire.Unknown, wire.Unknown, wire.Unknown)
 	shown[0].Body.Other = post.Raw
 	for name, c := range map[string]struct {
@@ -56,6 +58,7 @@ func TestWhatRulingsComeTo(t *testing.T) {
 		"three signatures":                    {post, claim, rulingsOf(signed, signed, signed), "open"},
 		"three checked signatures":            {post, claim, rulingsOf(checked, checked, checked), "admitted"},
 		"signatures of two kinds":             {post, claim, rulingsOf(checked, checked, signed, signed), "open"},
+		"checked ones with their plain ones":  {post, claim, bothKinds, "admitted"},
 		"signers of two sets":                 {post, claim, betweenSets, "open"},
 		"a slot that is taken":                {post, claim, rulingsOf(wire.Full, wire.Full, wire.Taken), "taken"},
 		"a full period":                       {post, claim, rulingsOf(wire.Full, wire.Full, wire.Full), "refused"},
@@ -118,6 +121,17 @@ func TestARulingNeedsItsOwnProof(t *testing.T) {
 				t.Errorf("verdict %d with the proof of verdict %d: want %v", r.Verdict, proof.Verdict, fits)
 			}
 		}
+	}
+}
+
+func TestACheckedRulingNeedsTheProofOfItsPlainOne(t *testing.T) {
+	proven := provenRulings()
+	plain, checked := proven[3], proven[4]
+	if checked.Plain = plain.Signature; !believed(checked) {
+		t.Error("a true plain signature is not believed")
+	}
+	if checked.Plain = checked.Signature; believed(checked) {
+		t.Error("a false plain signature is believed")
 	}
 }
 

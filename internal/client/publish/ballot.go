@@ -229,7 +229,7 @@ func decide(answers []ruling, record *posting.Record, period uint64, claim *post
 		}
 	}
 	for _, verdict := range []wire.Verdict{wire.SignedFree, wire.Recalled, wire.Signed, wire.SignedChecked} {
-		admission, signers := wire.AdmissionFor(verdict, period, claim), quorum.Agreeing(answers, says(verdict))
+		admission, signers := wire.AdmissionFor(verdict, period, claim), signersOf(answers, verdict)
 		if admission != nil && len(signers) >= admission.Needs() {
 			for _, a := range signers[:admission.Needs()] {
 				admission.Signers = append(admission.Signers, a.From)
@@ -249,6 +249,17 @@ func decide(answers []ruling, record *posting.Record, period uint64, claim *post
 		return ruled{}, false // one replica has shown the post, so the others will have it in a moment
 	}
 	return refusalIn(answers, claim != nil)
+}
+
+// signersOf returns the largest group in one set that has signed with a verdict.
+func signersOf(answers []ruling, verdict wire.Verdict) []ruling {
+	answers = slices.Clone(answers)
+	for i := range answers {
+		if plain, ok := answers[i].Body.AsPlain(); ok && verdict == wire.Signed {
+			answers[i].Body = plain
+		}
+	}
+	return quorum.Agreeing(answers, says(verdict))
 }
 
 func refusalIn(answers []ruling, atGate bool) (r ruled, refused bool) {

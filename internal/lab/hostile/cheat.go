@@ -185,7 +185,9 @@ func (a *agent) claim(ctx context.Context, post *posting.Record, admission wire.
 		if len(admission.Signers) == admission.Needs() {
 			break
 		}
-		if reply, err := ask(ctx, a, wire.AdmitMethod, replica, request); err == nil && len(reply.Body.Signature) > 0 {
+		reply, err := ask(ctx, a, wire.AdmitMethod, replica, request)
+		if unchecked := reply.Body.Verdict == wire.Signed; err == nil && len(reply.Body.Signature) > 0 &&
+			unchecked != admission.Checked {
 			admission.Signers, admission.Signatures = append(admission.Signers, replica.ID), append(admission.Signatures, reply.Body.Signature)
 		}
 	}

@@ -2,7 +2,10 @@ package hostile
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,8 +13,6 @@ import (
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/dht/overlay"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -39,39 +40,112 @@ func TestAGateThatIsFloodedWithClaimsSavesItsOwnPosts(t *testing.T) {
 		w.start()
 		gate := <-gates
 		time.Sleep(5 * time.Second)
-		began := time.Now()
-		text := "ferries run again from noon and the harbour wall has held"
-		receipt := must(gate.Publish(w.ctx, api.Draft{Text: text}))
-		for ; receipt.State != api.Saved; receipt = must(gate.Receipt(w.ctx, receipt.ID)) {
-			if time.Sleep(100 * time.Millisecond); time.Since(began) > limit {
-				w.Fatalf("the post waits for %+v", receipt.Obstacles)
-			}
-		}
-		w.Logf("it was saved after %v", time.Since(began))
+		w.publishUntil(gate, limit, func(r api.Receipt) bool { return r.State == api.Saved })
 	})
 }
 
-// A check that is not answered in time finds no rival. Without the flood, this ploy gains nothing.
-func TestKnownBugTwoMembersOfAFloodedGateLiftTheRate(t *testing.T) {
-	knownbug.InOneOf(t, 5, func(t *testing.T) (bug error) {
-		simulate(t, 16, func(w *world) {
-			a := w.startCheat(2)
-			members := w.from(a.gatePosition())
-			ctx, stop := context.WithCancel(w.ctx)
-			var floods sync.WaitGroup
-			defer floods.Wait()
-			defer stop()
-			for i, replica := range honestOf(members[:ring.Replicas]) {
-				accomplice := members[overlay.RoutePeers+2+i].agent
-				flooder := must(accomplice.underNewIdentity(ctx))
-				for w.from(flooder.gatePosition())[0] != members[0] {
-					flooder = must(accomplice.underNewIdentity(ctx))
+// claimFlood is 200 checked claims a second at each honest replica of the writer's gate.
+type claimFlood struct{ senders, timesEach int }
+
+var claimFloods = []claimFlood{{1, 1}, {1, 3}, {1, 1200}, {30, 1}, {30, 1200}}
+
+// prepare comes before the world's start.
+func (f claimFlood) prepare(w *world) (begin func(lasts time.Duration) (stop func())) {
+	var senders []*device
+	for range ring.Quorum * f.senders {
+		senders = append(senders, w.add(false))
+	}
+	w.corrupt(senders)
+	return func(lasts time.Duration) func() {
+		gate := w.from(w.writersGate().Home)[:ring.Replicas]
+		ctx, cancel := context.WithCancel(w.ctx)
+		var floods sync.WaitGroup
+		for i, replica := range honestOf(gate) {
+			own := senders[i*f.senders:][:f.senders]
+			requests := f.requests(w, own[0].agent, gate[0], int(lasts/floodPause))
+			var sent atomic.Int64
+			flood := volley{shoot: func(ctx context.Context, _ *agent, v victim) {
+				n := int(sent.Add(1))
+				_, _ = ask(ctx, own[n%len(own)].agent, wire.AdmitMethod, v.Peer, requests[n%len(requests)])
+			}}
+			floods.Go(func() { flood.fire(ctx, own[0].agent, victim{Peer: replica.peer()}, lasts) })
+		}
+		return func() {
+			cancel()
+			floods.Wait()
+		}
+	}
+}
+
+func (f claimFlood) requests(w *world, a *agent, first *device, n int) (requests []wire.Request[wire.Admit]) {
+	for len(requests) < n {
+		flooder := must(a.underNewIdentity(w.ctx))
+		for number := uint32(0); number < rate && w.from(flooder.gatePosition())[0] == first; number++ {
+			slot := posting.Slot{Period: flooder.period(), Number: number}
+			admit := wire.Admit{Period: slot.Period, Claim: must(flooder.signer.Claim(slot, posting.Sum{1})).Raw, Check: true}
+			requests = append(requests, slices.Repeat([]wire.Request[wire.Admit]{{Body: admit}}, f.timesEach)...)
+		}
+	}
+	return requests
+}
+
+// insisting repeats a ploy, since a busy gate keeps room for the claims that it has seen before.
+func insisting(p ploy, times int) ploy {
+	return ploy{p.name, func(ctx context.Context, a *agent, posts []*posting.Record) []wire.Admission {
+		admissions := make([]wire.Admission, len(posts))
+		for range times {
+			for i, admission := range p.admit(ctx, a, posts) {
+				if len(admission.Signers) == admission.Needs() {
+					admissions[i] = admission
 				}
-				floods.Go(func() { checkedClaims(flooder).fire(ctx, flooder, victim{Peer: replica.peer()}, 6*time.Second) })
 			}
-			time.Sleep(4 * time.Second)
-			bug = beatsTheRate(dividing("divided replicas that check", true).try(w.ctx, a, 3*rate))
+		}
+		return admissions
+	}}
+}
+
+// A check that is not answered in time finds no rival. Without the flood, this ploy gains nothing.
+func TestTwoMembersOfAFloodedGateDoNotLiftTheRate(t *testing.T) {
+	for _, f := range claimFloods {
+		t.Run(fmt.Sprintf("%+v", f), func(t *testing.T) {
+			simulate(t, 16, func(w *world) {
+				begin := f.prepare(w)
+				a := w.startCheat(2)
+				defer begin(8 * time.Second)()
+				time.Sleep(4 * time.Second)
+				w.check(beatsTheRate(insisting(dividing("divided replicas that check", true), 3).try(w.ctx, a, 3*rate)))
+			})
 		})
-		return bug
-	})
+	}
+}
+
+// Its writers need checks, for which the flood leaves little room. The post may still wait at its shards, since in so
+// small a network those have the same replicas.
+func TestAFloodedGateWithTwoSilentReplicasAdmitsAPost(t *testing.T) {
+	for _, f := range claimFloods[:3] {
+		t.Run(fmt.Sprintf("%+v", f), func(t *testing.T) {
+			simulate(t, 16, func(w *world) {
+				w.rules.Rate = rate
+				w.corrupt(w.replicas(w.writersGate())[:2], keepSilent())
+				begin := f.prepare(w)
+				w.start()
+				defer begin(15 * time.Second)()
+				time.Sleep(4 * time.Second)
+				w.publishUntil(w.writer, 10*time.Second, func(r api.Receipt) bool {
+					return r.State == api.Saved || len(r.Obstacles) > 0 && r.Obstacles[0].At != api.AtGate
+				})
+			})
+		})
+	}
+}
+
+func (w *world) publishUntil(d *device, limit time.Duration, done func(api.Receipt) bool) {
+	began := time.Now()
+	receipt := must(d.Publish(w.ctx, api.Draft{Text: "ferries run again from noon and the harbour wall has held"}))
+	for ; !done(receipt); receipt = must(d.Receipt(w.ctx, receipt.ID)) {
+		if time.Sleep(100 * time.Millisecond); time.Since(began) > limit {
+			w.Fatalf("the post waits for %+v", receipt.Obstacles)
+		}
+	}
+	w.Logf("it took %v", time.Since(began))
 }

@@ -115,7 +115,7 @@ func keepSilent() (tricks []trick) {
 	for _, code := range []uint8{
 		overlay.LookupMethod.Code, overlay.VouchMethod.Code, wire.ReadMethod.Code, wire.RelayMethod.Code, wire.AdmitMethod.Code,
 		wire.WriteMethod.Code, wire.OfferMethod.Code, wire.MoveMethod.Code, wire.CompareMethod.Code, wire.FetchMethod.Code, wire.PullMethod.Code,
-		wire.VoteMethod.Code,
+		wire.VoteMethod.Code, wire.ShowMethod.Code,
 	} {
 		tricks = append(tricks, on(transport.Method[any, any]{Code: code}, func(call[any, any]) (any, error) { return nil, transport.ErrSilent }))
 	}

@@ -56,6 +56,7 @@ const (
 	Sealed   uint8 = 61
 	Intake   uint8 = 181
 	Lend     uint8 = 64
+	Show     uint8 = 65
 	Ahead    uint8 = 70
 	Vote     uint8 = 80
 	Trends   uint8 = 96
@@ -123,6 +124,7 @@ var names = [256]string{
 	Sealed:   "sealed",
 	Intake:   "intake",
 	Lend:     "lend",
+	Show:     "show",
 	Ahead:    "ahead",
 	Vote:     "vote",
 	Counts:   "counts",

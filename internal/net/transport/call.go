@@ -36,6 +36,7 @@ type outgoing struct {
 	habitual   bool
 	needless   <-chan struct{}
 	exact      bool
+	atOnce     bool
 	parity     bool
 	request    []byte
 }
@@ -196,7 +197,13 @@ func (e *Endpoint) begin(c *call) (burst, error) {
 	c.delay = e.resendDelay(c)
 	c.timer.rung = make(chan struct{}, 1)
 	e.calls[c.id] = c
-	return e.nextBurst(c), nil
+	first := e.nextBurst(c)
+	if c.atOnce && c.queued {
+		delete(e.calls, c.id)
+		e.withdraw(c)
+		return burst{}, ErrUnsent
+	}
+	return first, nil
 }
 
 func (e *Endpoint) end(c *call) {

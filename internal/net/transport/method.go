@@ -17,7 +17,7 @@ var (
 	ErrRefused = errors.New("transport: peer refused the request")
 	// ErrSilent leaves the request unanswered when a handler or Interceptor returns it.
 	ErrSilent = errors.New("transport: stay silent")
-	// ErrUnsent comes with the context's error if the request was still waiting for our own upload.
+	// ErrUnsent comes, with any error of the context, if the request was still waiting for our own upload.
 	ErrUnsent = errors.New("transport: the request was never sent")
 	// ErrClosed means that our own Endpoint is closed.
 	ErrClosed = errors.New("transport: endpoint is closed")
@@ -50,6 +50,8 @@ type Method[Req, Rep any] struct {
 	Stores, Urgent bool
 	// Checks says that calls come out of the share for checking, since any writer can cause them.
 	Checks bool
+	// AtOnce makes a call fail with ErrUnsent if it would have to wait for our upload, so that its silence is the peer's.
+	AtOnce bool
 	// Copies says that answers come out of the share for copying.
 	Copies bool
 	// Leases says that a lease may depend on an answer. It is taken to, for a known peer, until Sort has said.
@@ -125,7 +127,7 @@ func (m Method[Req, Rep]) outgoing(request []byte) outgoing {
 	}
 	return outgoing{
 		code: m.Code, class: m.Class, share: share, replyBytes: m.ReplyBytes, stake: m.Stake,
-		needless: m.Needless,
+		needless: m.Needless, atOnce: m.AtOnce,
 		within:   m.Within, token: m.Token, habitual: m.Habitual, exact: m.Exact, parity: m.Class == Search && !m.Spared,
 		request: request,
 	}

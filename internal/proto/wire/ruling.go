@@ -25,6 +25,9 @@ func (r *Ruling) Proven(v *posting.Verifier, from peerid.ID, asked *Admit, recor
 		if a == nil || !v.Signature(from[:], a.Message(v.Network, record), r.Signature) {
 			return false
 		}
+		if plain, ok := r.AsPlain(); ok && !plain.Proven(v, from, asked, record, claim) {
+			return false
+		}
 		if r.Verdict == SignedFree && (claim != nil) != (record.Kind == posting.Post || record.Kind == posting.Claim) ||
 			r.Verdict == Recalled && (claim != nil || record.Kind != posting.Tombstone) {
 			return false // no replica would take it from there
@@ -50,6 +53,11 @@ func (r *Ruling) Proven(v *posting.Verifier, from peerid.ID, asked *Admit, recor
 		return later.ID == record.ID && later.Kind != posting.Claim && later.Supersedes(record)
 	}
 	return r.Verdict < verdicts
+}
+
+// AsPlain returns the unchecked ruling that a checked one includes.
+func (r *Ruling) AsPlain() (Ruling, bool) {
+	return Ruling{Verdict: Signed, Signature: r.Plain}, r.Verdict == SignedChecked && len(r.Plain) > 0
 }
 
 // PutsOff reports whether the ruling sends a writer away with no proof and nothing else to try.

@@ -20,6 +20,7 @@ import (
 type gate struct {
 	r           *Replica
 	claimants   claimants
+	checks      checks
 	admitted    *lru.Cache[wire.Ref, admittedPost]
 	loans       *loans
 	cutoffPaces *lru.Cache[cutoffKind, *rate.Limiter]
@@ -30,12 +31,13 @@ type gate struct {
 func newGate(r *Replica) *gate {
 	return &gate{
 		r: r, admitted: newAdmitted(), loans: newLoans(), cutoffPaces: newCutoffPaces(), strayPace: newStrayPace(),
-		profilePace: newStrayPace(),
+		profilePace: newStrayPace(), checks: newChecks(),
 	}
 }
 
 func (g *gate) start() {
 	wire.AdmitMethod.Handle(g.r.Endpoint, g.serveAdmit)
+	g.serveShows()
 	wire.LendMethod.Handle(g.r.Endpoint, g.serveLend)
 	wire.UnsettledMethod.Handle(g.r.Endpoint, g.serveUnsettled)
 	wire.SeekMethod.Handle(g.r.Endpoint, g.serveSeek)
