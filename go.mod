@@ -19,7 +19,6 @@ require (
 	github.com/ipfs/go-cid v0.6.2
 	github.com/ipld/go-car/v2 v2.17.0
 	github.com/jackpal/gateway v1.2.5
-	github.com/jackpal/go-nat-pmp v1.1.1
 	github.com/klauspost/compress v1.21.0
 	github.com/oasisprotocol/curve25519-voi v0.0.0-20230904125328-1f23a7beb09a
 	github.com/spf13/cobra v1.10.2

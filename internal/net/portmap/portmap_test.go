@@ -11,8 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	natpmp "github.com/jackpal/go-nat-pmp"
-
 	"github.com/murmur-search/murmur/internal/base/async"
 )
 
@@ -51,13 +49,13 @@ func (s story) check(t *testing.T) {
 			return link{netip.MustParseAddr(now().gateway), netip.MustParseAddr(now().local)}, nil
 		}
 		m.finders = []finder{func(_ context.Context, on link) (router, error) {
-			return natPMPRouter(func(_ string, _, outer, seconds int) (*natpmp.AddPortMappingResult, error) {
+			return natPMPRouter(func(_ context.Context, _, outer uint16, seconds uint32) (grant, error) {
 				h := now()
 				if h.grants == 0 {
-					return nil, errors.New("no answer")
+					return grant{}, errors.New("no answer")
 				}
 				asked = append(asked, fmt.Sprint(time.Since(began), ": ", outer, " to ", on.local, " for ", seconds))
-				return &natpmp.AddPortMappingResult{MappedExternalPort: h.grants, PortMappingLifetimeInSeconds: h.seconds}, nil
+				return grant{h.grants, time.Duration(h.seconds) * time.Second}, nil
 			}), nil
 		}}
 		if s.moved > 0 {
