@@ -128,7 +128,7 @@ func (m Method[Req, Rep]) outgoing(request []byte) outgoing {
 	return outgoing{
 		code: m.Code, class: m.Class, share: share, replyBytes: m.ReplyBytes, stake: m.Stake,
 		needless: m.Needless, atOnce: m.AtOnce,
-		within:   m.Within, token: m.Token, habitual: m.Habitual, exact: m.Exact, parity: m.Class == Search && !m.Spared,
+		within: m.Within, token: m.Token, habitual: m.Habitual, exact: m.Exact, parity: m.Class == Search && !m.Spared,
 		request: request,
 	}
 }
