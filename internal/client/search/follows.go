@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/client/follows"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/data/text"
@@ -64,16 +65,22 @@ func followedAmong(bearers map[string][]posting.Key, name string) []posting.Key 
 	return without(bearers[name], func(key posting.Key) bool { return !slices.Contains(bearers[following], key) })
 }
 
-// changesOfFollows returns a test of whether the viewer's follows have changed since its last call.
+// changesOfFollows returns a test of whether the viewer's follows, or their loss, have changed since its last call.
 func changesOfFollows(ctx context.Context, search text.Search, me Me) func() bool {
 	if !slices.ContainsFunc(search, hasFollowing) {
 		return func() bool { return false }
 	}
-	var last []posting.Key
+	var last follows.Copy
 	return func() bool {
-		keys := me.Lists.Renew(ctx, me.keyIfAny(), idleAge).Keys // the next plan reports an unknown identity
-		changed := !slices.Equal(keys, last)
-		last = keys
+		list := me.Lists.Renew(ctx, me.keyIfAny(), idleAge) // the next plan reports an unknown identity
+		changed := !slices.Equal(list.Keys, last.Keys) || list.IsLost() != last.IsLost()
+		last = list
 		return changed
 	}
+}
+
+// lacksAuthors reports whether a list of follows or a username has a loss that nobody has accepted. The authors that
+// it has taken may post at any time, so no range of skipped dates would cover them.
+func (p plan) lacksAuthors() bool {
+	return slices.ContainsFunc(p.names, func(s api.ShardAnswer) bool { return s.Gap == api.GapLost })
 }

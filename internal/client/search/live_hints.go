@@ -35,8 +35,6 @@ type changes struct {
 	deleted []posting.ID
 	// gap says that something else may have changed.
 	gap bool
-	// cutOff says that nobody has answered a renewal, or the lookup after it.
-	cutOff bool
 }
 
 // hintKey names a post, or else its tombstone or an edit.
@@ -75,9 +73,6 @@ func (w *watch) hear(c changes) {
 	}
 	if c.gap {
 		w.doubt()
-	}
-	if c.cutOff {
-		w.headFailures = max(w.headFailures, faltersAfter)
 	}
 }
 

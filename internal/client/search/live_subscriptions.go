@@ -283,7 +283,6 @@ func (v *subscriptions) follow(ctx context.Context, s *subscription, tail *Tail)
 // takeTurn asks the next seat. It fills the vacant ones with the peers that are known, and then with those of a lookup.
 func (v *subscriptions) takeTurn(ctx context.Context, s *subscription, tail *Tail) {
 	var got Changes
-	began := time.Now()
 	tried := []peerid.ID{tail.AskNext(ctx, &got)}
 	v.note(ctx, got)
 	v.mu.Lock()
@@ -292,9 +291,7 @@ func (v *subscriptions) takeTurn(ctx context.Context, s *subscription, tail *Tai
 	got = Changes{}
 	if tried = tail.Fill(ctx, peers, tried, &got); tail.Vacant() > 0 && !s.relayed {
 		v.pay(ctx, readBytes)
-		holders := v.LookUpHolders(ctx, s.what.home.Position())
-		v.noteIfCutOff(ctx, began)
-		tail.Fill(ctx, holders, tried, &got)
+		tail.Fill(ctx, v.LookUpHolders(ctx, s.what.home.Position()), tried, &got)
 	}
 	v.note(ctx, got)
 
@@ -311,16 +308,6 @@ func (v *subscriptions) takeTurn(ctx context.Context, s *subscription, tail *Tai
 	s.upTo, _ = tail.HeardUpTo()
 	if s.handed, s.followed = tail.Handed(), tail.Vacant() == 0; !s.followed && !s.lateOnly {
 		v.standDown()
-		v.stir()
-	}
-}
-
-// noteIfCutOff follows a lookup. A feed would otherwise pay for two turns of all its shards before it knew.
-func (v *subscriptions) noteIfCutOff(ctx context.Context, askingSince time.Time) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if ctx.Err() == nil && v.Endpoint.Silence() >= max(time.Since(askingSince), seatTurn) {
-		v.heard.cutOff = true
 		v.stir()
 	}
 }

@@ -44,6 +44,10 @@ type watch struct {
 	stalls func()
 	// age, if set, returns how long the stream has run by this device's own clock, which no correction moves.
 	age func() time.Duration
+	// cutOff is set from outside when the peer has lost its link.
+	cutOff atomic.Bool
+	// lacksAuthors says that its list of follows or a username has a loss that nobody has accepted.
+	lacksAuthors bool
 
 	// given has the IDs that were given, with false for those that were then deleted.
 	given map[posting.ID]bool
@@ -153,7 +157,7 @@ func (w *watch) turn() (t turn) {
 	t.events = w.takeEvents()
 	failures := max(w.headFailures, w.pageFailures, w.hintFailures)
 	switch {
-	case !w.opened || failures >= faltersAfter || w.isOverdue():
+	case !w.opened || failures >= faltersAfter || w.isOverdue() || w.lacksAuthors:
 		t.falters, w.faltering, w.told = !w.faltering, true, nil
 	case w.headFailures == 0 && (w.told == nil || *w.told != w.horizon):
 		t.events = append(t.events, w.becomeCurrent())
@@ -228,7 +232,17 @@ func (w *watch) dragged() {
 	w.ownUpIfOverdue()
 }
 
+// ownUpIfCutOff is for the time between turns.
+func (w *watch) ownUpIfCutOff() {
+	if w.cutOff.Load() {
+		w.ownUpIfOverdue()
+	}
+}
+
 func (w *watch) ownUpIfOverdue() {
+	if w.cutOff.Swap(false) {
+		w.headFailures = max(w.headFailures, faltersAfter)
+	}
 	if w.stalls != nil && !w.faltering && w.told != nil && w.isOverdue() {
 		w.faltering, w.told = true, nil
 		w.stalls()

@@ -2,6 +2,7 @@ package searches_test
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,22 +17,29 @@ import (
 
 // losing returns a function after which all holders of one shard say that it may have lost what is older.
 func losing(w *World) (lose func(shard.Shard)) {
+	name := namingGaps(w)
+	return func(s shard.Shard) { name(wire.Gap{Until: time.Now().Unix(), Kind: wire.GapLost}, s) }
+}
+
+// namingGaps returns a function after which all holders of some shards name a gap.
+func namingGaps(w *World) (name func(wire.Gap, ...shard.Shard)) {
 	type loss struct {
-		shard shard.Shard
-		gap   wire.Gap
+		shards []shard.Shard
+		gap    wire.Gap
 	}
 	var lost atomic.Pointer[loss]
+	lost.Store(&loss{})
 	w.InterceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
 		reply, err := next()
 		read, _ := request.(wire.Request[wire.Read])
-		if page, ok := reply.(wire.Reply[wire.Page]); ok && lost.Load() != nil && lost.Load().shard == read.Body.Shard {
+		if page, ok := reply.(wire.Reply[wire.Page]); ok && slices.Contains(lost.Load().shards, read.Body.Shard) {
 			page.Body.Gap = lost.Load().gap
 			return page, err
 		}
 		return reply, err
 	})
-	return func(s shard.Shard) {
-		lost.Store(&loss{s, wire.Gap{Until: time.Now().Unix(), Kind: wire.GapLost}})
+	return func(gap wire.Gap, shards ...shard.Shard) {
+		lost.Store(&loss{shards, gap})
 		time.Sleep(Due)
 	}
 }
@@ -141,4 +149,33 @@ func TestAStreamSkipsTheDatesOfALoss(t *testing.T) {
 			t.Errorf("it says %+v", skip)
 		}
 	})
+}
+
+// A lost author may post at any time, so no range of dates can own up to that.
+func TestAStreamWhoseAuthorsMayBeLostIsNotCurrent(t *testing.T) {
+	for _, query := range []string{"from:following", "from:@ana"} {
+		t.Run(query, func(t *testing.T) {
+			InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+				name, phone := namingGaps(w), w.Phone()
+				me, ana := speak(w, phone), Must(w.Peers[0].SetProfile(w.Ctx, api.ProfileDraft{Username: "ana"})).Key
+				Must(phone.SetFollowed(w.Ctx, "", ana, true))
+				shards := []shard.Shard{shardOf(me), shard.Username("ana").Shard}
+				time.Sleep(Due)
+				before := w.Watch(phone, query)
+				time.Sleep(time.Minute)
+				until := time.Now().Unix()
+				name(wire.Gap{Until: until, Kind: wire.GapLost}, shards...)
+				after := w.Watch(phone, query)
+				time.Sleep(6 * time.Minute)
+				posts := []api.Receipt{w.Save(w.Peers[0], api.Draft{Text: "storm"})}
+				before.Expect(t, "current skipped unavailable", posts)
+				after.Expect(t, "skipped unavailable", posts)
+
+				name(wire.Gap{Until: until, Kind: wire.GapAccepted}, shards...)
+				time.Sleep(6 * time.Minute)
+				before.Expect(t, "current skipped unavailable current", posts)
+				after.Expect(t, "skipped unavailable current", posts)
+			})
+		})
+	}
 }

@@ -1,11 +1,17 @@
-# A stream that follows nobody does not notice a lost link
+# A stream without watches did not notice a lost link
 
-Open. **Found by** a tester.
+**Found by** testers, on processes.
 
-**How it shows.** A stream of `from:following` with an empty list says nothing during a cut of 24 s, where others say `unavailable` within 15 s.
+**How it showed.** A stream of `from:following` with an empty list said nothing during a cut of 24 s, where 15 s are promised. A feed of 300 authors took [26 s](feed-is-late-in-silence.md#cut-off) at a second cut, since it had given up its watches at the first.
 
-**Cause.** A resting stream learns of a lost link when a renewal fails, and this one has no shard to watch. By reading, it has no post to miss either, unless another device follows somebody meanwhile.
+**Cause.** A stream learnt of a lost link when a renewal and the lookup after it failed. Neither of these had a renewal.
 
-**Not tried.** It could watch its viewer's own shard, where the follows are. That would cost every such feed one more shard.
+**Fix.** That rule is gone. Any stream whose peer has heard nothing for 8 s pings three peers in turn, and says `unavailable` if the silence outlasts those. It says so in the middle of a pause or a read too.
 
-**Test.** `TestKnownBugAStreamThatFollowsNobodyMissesThatItsLinkIsLost`.
+**Other ways.** To watch the viewer's own shard would have helped only the empty list. A lookup is no probe, since a small network's is local.
+
+**A failed attempt.** The peers were first drawn when the silence was 8 s old. By then a feed's 300 failed renewals had left none that counted as well, so it pinged nobody. The last draw that found any is now kept.
+
+**Cost.** A ping every 8 s, for each stream of a peer that hears nothing else. One with watches hears an answer every 7 s, and sends none.
+
+**Tests.** `TestAStreamSaysSoonThatItHasLostItsLink` and `TestAFeedWithoutWatchesSaysSoonThatItHasLostItsLink`, with five cuts each. The fix was not timed on processes.
