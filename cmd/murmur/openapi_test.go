@@ -152,6 +152,8 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	call(200, "GET", "/v1/search?q=ferries&profiles=true", "")
 	call(200, "DELETE", "/v1/follows/"+key+"?as=fan", "")
 	call(400, "PUT", "/v1/follows/nobody", "")
+	call(200, "POST", "/v1/purges/plan", `{"key": "`+key+`"}`)
+	call(400, "POST", "/v1/purges/plan", `{"key": "me OR storm"}`)
 	call(201, "POST", "/v1/follow-changes", `{"as": "fan", "key": "`+key+`", "followed": true}`)
 	call(200, "GET", "/v1/peers", "")
 	call(200, "POST", "/v1/invitations", `{}`)

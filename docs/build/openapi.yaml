@@ -163,6 +163,34 @@ paths:
         "202": {description: It goes on, content: {application/json: {schema: {$ref: "#/components/schemas/PurgeReceipt"}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/purges/plan:
+    post:
+      operationId: planPurge
+      summary: List what a purge with a key of your own may spare, so that you can delete it one by one. It changes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [key]
+              additionalProperties: false
+              properties:
+                key: {$ref: "#/components/schemas/Key"}
+      responses:
+        "200":
+          description: The ids of the key's newest records, and of its pending ones
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [posts, lists, whole]
+                properties:
+                  posts: {type: array, items: {type: string}}
+                  lists: {type: array, items: {type: string}, description: The records of follows and mutes.}
+                  whole: {type: boolean, description: The key has no other records.}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/imports:
     get:
       operationId: listImports

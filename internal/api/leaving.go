@@ -3,14 +3,12 @@ package api
 import (
 	"context"
 	"errors"
-	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
-
-	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
 // MaxImportName bounds the bytes of Draft.Import.
@@ -50,7 +48,7 @@ type Purge struct {
 type PurgeReceipt struct {
 	// State is Saved once every post is deleted, and Pending until then.
 	State State `json:"state"`
-	// Deleted counts the posts since the purge began, or since the peer last started.
+	// Deleted counts the posts since the purge began, and no record of a list.
 	Deleted int `json:"deleted"`
 	// Spared counts the posts of an import that stay, because another import on this peer has them too.
 	Spared int `json:"spared,omitempty"`
@@ -86,7 +84,7 @@ func (s *signing) DeletePosts(ctx context.Context, purge Purge) (PurgeReceipt, e
 	// What is there at the start is older than the purge, even if its date is a little ahead. Once the purge is saved
 	// the holders hide the rest, and only a delete of each post tells when it has left its terms.
 	states := map[string]State{}
-	first, err := s.postsUntil(ctx, purge.Until)
+	plan, err := s.planPurge(ctx, purge.Until, true)
 	if err != nil {
 		return PurgeReceipt{}, err
 	}
@@ -99,7 +97,7 @@ func (s *signing) DeletePosts(ctx context.Context, purge Purge) (PurgeReceipt, e
 		return PurgeReceipt{}, err
 	}
 	settled := time.After(PurgeSettles)
-	if err = s.deleteEach(ctx, first, states); err == nil {
+	if err = s.deleteEach(ctx, slices.Concat(plan.Posts, plan.Lists), states); err == nil {
 		select {
 		case <-settled:
 			err = s.awaitPending(ctx, states)
@@ -108,15 +106,16 @@ func (s *signing) DeletePosts(ctx context.Context, purge Purge) (PurgeReceipt, e
 		}
 	}
 	receipt := PurgeReceipt{State: Saved, Until: begun.Until}
-	for _, state := range states {
-		if state == Saved {
+	for _, id := range plan.Posts {
+		if states[id] == Saved {
 			receipt.Deleted++
 		}
 	}
-	for err == nil && receipt.Deleted == len(states) && begun.State == Pending {
+	waits := slices.ContainsFunc(slices.Collect(maps.Values(states)), func(state State) bool { return state != Saved })
+	for err == nil && !waits && begun.State == Pending {
 		begun, err = s.signAndSubmit(ctx, prepared)
 	}
-	if err != nil || receipt.Deleted < len(states) {
+	if err != nil || waits {
 		receipt.State = Pending
 	}
 	return receipt, err
@@ -129,7 +128,12 @@ func (s *signing) awaitPending(ctx context.Context, states map[string]State) err
 	if err != nil {
 		return err
 	}
-	ids := slices.DeleteFunc(s.unsaved(pending, time.Time{}), func(id string) bool { return states[id] == "" })
+	var ids []string
+	for _, write := range s.unsaved(pending, time.Time{}) {
+		if states[write.ID] != "" {
+			ids = append(ids, write.ID)
+		}
+	}
 	for id := range states {
 		if !slices.Contains(ids, id) {
 			states[id] = Saved // it has left the outbox
@@ -151,46 +155,4 @@ func (s *signing) deleteEach(ctx context.Context, ids []string, states map[strin
 		}
 	}
 	return nil
-}
-
-// postsUntil lists the key's posts, and then those that are pending or whose deletes are. A zero until spares none.
-func (s *signing) postsUntil(ctx context.Context, until time.Time) (ids []string, err error) {
-	pending, err := s.Pending(ctx) // first, since a post leaves the outbox for the network
-	if err != nil {
-		return nil, err
-	}
-	query := "(from:" + s.key
-	for _, label := range posting.SetLabels {
-		query += fmt.Sprintf(" OR (from:%s %s)", s.key, label)
-	}
-	query += ")"
-	if !until.IsZero() {
-		query += " until:" + until.UTC().Format(time.RFC3339Nano)
-	}
-	unlisted := Errorf(ErrUnavailable, "could not list all of the key's posts; try again")
-	for page, err := range wholePages(ctx, s.Search, Request{Query: query, Unmuted: true}, exportPatience, unlisted) {
-		if err != nil {
-			// Its own deletes can fill a thin link. While they get on, that is no outage.
-			if left, failed := s.Pending(ctx); failed == nil && len(left) < len(pending) {
-				return s.postsUntil(ctx, until)
-			}
-			return nil, err
-		}
-		for _, post := range page {
-			ids = append(ids, post.ID)
-		}
-	}
-	return append(ids, s.unsaved(pending, until)...), nil
-}
-
-// unsaved lists the key's posts that are pending, or whose deletes are.
-func (s *signing) unsaved(pending []PendingWrite, until time.Time) (ids []string) {
-	for _, write := range pending {
-		// A delete that has not met its post is not waited for: the cutoff stops that.
-		hasMet := write.Kind == DeleteWrite && (write.Text != "" || write.Labels != nil)
-		if write.Key == s.key && (until.IsZero() || write.Time.Before(until)) && (write.Kind == PostWrite || hasMet) {
-			ids = append(ids, strings.TrimSuffix(write.ID, RestoredSuffix))
-		}
-	}
-	return ids
 }

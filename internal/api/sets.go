@@ -20,7 +20,9 @@ func ReadSet(ctx context.Context, search Searcher, publisher, labels string, eno
 			return nil, err
 		}
 		for _, p := range page {
-			r := keyset.Record{ID: p.ID, Signed: p.Signed, Time: p.Time, Labels: p.Labels, Payload: p.Payload}
+			r := keyset.Record{
+				ID: p.ID, Signed: p.Signed, Signature: p.Signature, Time: p.Time, Labels: p.Labels, Payload: p.Payload,
+			}
 			if posting.SetOf(p.Text, p.Labels) != "" {
 				set = append(set, r)
 			}

@@ -42,6 +42,7 @@ var routeInputs = map[string]inputs{
 	"PUT /v1/profile":         {body: true},
 	"PATCH /v1/profile":       {body: true},
 	"POST /v1/purges":         {body: true},
+	"POST /v1/purges/plan":    {body: true},
 	"POST /v1/writes/prepare": {body: true},
 	"POST /v1/writes":         {body: true},
 

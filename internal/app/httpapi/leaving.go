@@ -29,6 +29,16 @@ func (h *handler) purge(ctx context.Context, purge api.Purge) (int, any, error) 
 	return writeStatus(receipt.State, http.StatusOK), receipt, err
 }
 
+type planRequest struct {
+	Key string `json:"key"`
+}
+
+func (h *handler) planPurge(ctx context.Context, request planRequest) (int, any, error) {
+	plan, err := api.PlanPurge(ctx, h.Peer, request.Key)
+	plan.Posts, plan.Lists = orEmpty(plan.Posts), orEmpty(plan.Lists)
+	return http.StatusOK, plan, err
+}
+
 // DeletePosts implements api.Peer.
 func (c *Client) DeletePosts(ctx context.Context, purge api.Purge) (api.PurgeReceipt, error) {
 	if err := checkUTF8(purge.As, purge.Import); err != nil {

@@ -30,6 +30,7 @@ func (h *handler) peerRoutes() map[string]Route {
 		"PATCH /v1/profile":                withBody(h.changeProfile),
 		"GET /v1/posts/{id}/content":       h.post,
 		"POST /v1/purges":                  withBody(h.purge),
+		"POST /v1/purges/plan":             withBody(h.planPurge),
 		"GET /v1/imports":                  h.imports,
 		"DELETE /v1/profile":               h.removeProfile,
 		"DELETE /v1/identities/{name}":     h.removeIdentity,

@@ -220,6 +220,10 @@ func TestOnRealPeers(t *testing.T) {
 		purgeWithAKeyFile(t, page, network.Peers[3].Client())
 	})
 
+	step("leaving with follows", func(t *testing.T, page *tab) {
+		leaveWithFollows(t, page, network.Peers[0].Client(), network.Peers[3].Client())
+	})
+
 	step("faults and an event", func(t *testing.T, page *tab) {
 		page.fill("#query", "storm")
 		page.sees("#results .name", "Harbour Watch")

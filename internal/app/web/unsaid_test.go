@@ -74,3 +74,39 @@ func TestATimelineLearnsOfAnotherDevicesFollow(t *testing.T) {
 	page.sees("#results .follow-key", "Unfollow")
 	page.want(`performance.now() < 55_000`) // any page reads the list again after a minute
 }
+
+func TestAnyListLearnsOfAnotherDevicesFollow(t *testing.T) {
+	peer, posts := &sharedListPeer{outboxPeer: withOutbox()}, postsOf("from a new friend")
+	posts[0].Author = strings.Repeat("7", len(stranger))
+	peer.follows.Store(&api.Follows{})
+	peer.setAnswer("friend", api.Answer[api.Post]{Results: posts})
+	page := open(t, serve(t, httpapi.Config{Peer: peer}).PageURL())
+	page.fill("#query", "friend")
+	page.sees("#results .follow-key:enabled", "Follow")
+	peer.follows.Store(&api.Follows{Keys: []string{posts[0].Author}})
+	page.sees("#results .follow-key", "Unfollow")
+	page.want(`performance.now() < 55_000`)
+}
+
+func TestALoneWordThatFindsNothingIsToldWhatHelps(t *testing.T) {
+	page := openScripted(t, &scriptedPeer{answers: map[string]api.Answer[api.Post]{
+		"libary": {}, "#astro": {}, "town libary": {}, "feries": {Suggestions: []string{"ferries"}},
+	}})
+	for _, query := range []string{"libary", "#astro"} {
+		page.fill("#query", query)
+		page.sees("#suggestions", "add another word")
+		page.fill("#query", "feries")
+		page.sees("#suggestions", "These have results")
+	}
+	page.fill("#query", "town libary")
+	page.sees("#summary", "Nothing matches")
+	time.Sleep(500 * time.Millisecond) // for its suggestions
+	page.want(`document.querySelector("#suggestions").textContent === ""`)
+}
+
+func TestAnotherProgramsPendingUnfollowIsNamed(t *testing.T) {
+	unfollow := api.PendingWrite{ID: "entry", Kind: api.DeleteWrite, Labels: []string{api.FollowsLabel}}
+	page := open(t, linkTo(t, withOutbox(unfollow)).url)
+	page.click("#open-pending")
+	page.sees("#pending .text", "A change to whom you follow")
+}

@@ -195,6 +195,10 @@ func (a *Account) writeInChange(
 		case record.Author != c.owner || record.ID.IsCutoff() || record.Kind != posting.Tombstone && !record.IsSetRecord():
 			return outcome, api.Errorf(api.ErrInvalid, "this write is no part of that change of a list")
 		case record.Kind == posting.Tombstone:
+			read := c.read[record.ID.String()]
+			if post, err := posting.Assemble(a.rules.ID(), read.Signed, read.Signature); err == nil {
+				a.publisher.Found(post) // or a pending delete of another device's record could not say what it is for
+			}
 			if outcome.State, err = a.publisher.Delete(whole, record); err == nil {
 				c.written[record.ID] = &ownWrite{}
 			}

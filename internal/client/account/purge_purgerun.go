@@ -253,7 +253,12 @@ func (r *purgeRun) deleteBy(ctx context.Context, implied bool, ids []posting.ID)
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
-			state, err := r.account.publisher.DeleteInBulk(ctx, tombstone, r.noteCounted(id))
+			count := r.noteCounted(id)
+			if r.account.publisher.IsSetRecord(id) { // which is no post to its member
+				count = nil
+				r.counted.Store(id, nil)
+			}
+			state, err := r.account.publisher.DeleteInBulk(ctx, tombstone, count)
 			if err != nil && !errors.Is(err, api.ErrNotFound) { // which is a post that was stopped before it left
 				return err
 			}

@@ -3,6 +3,7 @@ package publish
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -122,4 +123,19 @@ func (p *Publisher) GiveUpRecalls(author posting.Key) error {
 		}
 	}
 	return nil
+}
+
+// IsSetRecord reports whether a post that is about to be deleted is known to be a record of one of its author's sets.
+func (p *Publisher) IsSetRecord(id posting.ID) bool {
+	receipt, _ := p.kept(id)
+	found, _ := p.found.Peek(id)
+	versions := [][]byte{receipt.Record, found}
+	_ = p.ownTasks(&id, func(_ []byte, t task, _ *posting.Record) bool { // a failed store also fails the delete
+		versions = append(append(versions, t.Record), t.Former...)
+		return true
+	})
+	return slices.ContainsFunc(versions, func(raw []byte) bool {
+		post, err := posting.Parse(raw)
+		return err == nil && post.Kind == posting.Post && post.IsSetRecord()
+	})
 }

@@ -43,6 +43,8 @@ type Record struct {
 	Time    time.Time
 	Labels  []string
 	Payload []byte
+	// Signature is set in a record that has been read.
+	Signature []byte
 	// Pending says that the record is in this device's outbox, and Signed is not needed then. Deleting says that its
 	// delete is.
 	Pending, Deleting bool

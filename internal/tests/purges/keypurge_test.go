@@ -2,6 +2,7 @@ package purges_test
 
 import (
 	"crypto/ed25519"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -31,4 +32,33 @@ func TestAPurgeWithAKeySparesALaterBackdatedPost(t *testing.T) {
 			t.Errorf("the purge has left %+v, and not just the later post, which was %s", left, later.State)
 		}
 	})
+}
+
+func TestAPurgeCountsNoRecordOfAList(t *testing.T) {
+	for _, holder := range []string{"the peer", "an app"} {
+		t.Run(holder, func(t *testing.T) {
+			InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+				phone := w.Phone()
+				w.Save(phone, api.Draft{Text: "tide"})
+				own, other := api.Peer(phone), api.Peer(w.LaptopOf(phone))
+				if holder == "an app" {
+					own, other = App(phone), App(w.Peers[0])
+					Must(own.Publish(w.Ctx, api.Draft{Text: "tide"}))
+				}
+				Must(own.SetFollowed(w.Ctx, "", strings.Repeat("ab", 32), true))
+				Must(other.SetFollowed(w.Ctx, "", strings.Repeat("cd", 32), true))
+				time.Sleep(Due)
+				Must(own.SetFollowed(w.Ctx, "", strings.Repeat("ab", 32), false))
+				Must(own.SetFollowed(w.Ctx, "", strings.Repeat("ef", 32), true))
+				time.Sleep(Due)
+				if receipt := w.Purge(own, api.Purge{All: true}); receipt.Deleted != 1 {
+					t.Errorf("the purge says %+v", receipt)
+				}
+				time.Sleep(Due)
+				if left := Must(other.Follows(w.Ctx, "")).Keys; len(left) > 0 {
+					t.Errorf("it still follows %q", left)
+				}
+			})
+		})
+	}
 }

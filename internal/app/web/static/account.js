@@ -8,6 +8,9 @@ import { isAnyDeletePending } from "./outbox.js";
 
 const maxChips = 5;
 const states = ["missing", "responded", "skipped"];
+// The peer corrects a rare word only by the posts that match the rest of a query.
+const loneWord = /^\s*#?[\p{L}\p{M}\p{N}_]+\s*$/u;
+const addAWord = "If that is misspelled or unfinished, add another word of the post. Murmur can then suggest the rest.";
 
 let drawn = null;
 
@@ -57,7 +60,7 @@ export function summarize({ kind, query, shown, answer, suggestions, gaps, isHol
   const mutedAuthors = [...new Set([...asked.matchAll(/(?<!-)from:([0-9a-f]{64})/g)].map(([, key]) => key))].filter(isMuted);
   const isAll = answer.next === null && !isHolding;
   nameMuted(shown === 0 && kind === "posts" ? mutedAuthors : []);
-  suggest((shown === 0 && suggestions) || []);
+  suggest((shown === 0 && suggestions) || [], shown === 0 && suggestions?.length === 0 && loneWord.test(query) ? addAWord : "");
   sayForms(query, answer.query, { isEmpty: kind === "posts" && shown === 0, isExact: kind === "posts" && isExact });
   offerList(kind === "posts" && /^from:\S+$/.test(query) ? query : "");
   const results = kind === "people" ? count(shown, "person", "people") : count(shown, "post");
@@ -77,12 +80,14 @@ export function summarize({ kind, query, shown, answer, suggestions, gaps, isHol
   else say("", `${results}${isAll ? "" : " so far"} · ${took}`);
 }
 
-function suggest(queries) {
+/** @param {string[]} queries @param {string} [hint] what to say if there are none */
+function suggest(queries, hint = "") {
   const line = byId("suggestions");
-  if (line.dataset.queries === queries.join()) return;
+  if (line.dataset.queries === queries.join() + hint) return;
   if (line.contains(document.activeElement)) byId("summary").focus();
-  line.dataset.queries = queries.join();
-  line.replaceChildren(...(queries.length > 0 ? ["These have results:"] : []), ...queries.map((query) => searchLink(query, query, { dir: "auto" })));
+  line.dataset.queries = queries.join() + hint;
+  const lead = queries.length > 0 ? "These have results:" : hint;
+  line.replaceChildren(...(lead ? [lead] : []), ...queries.map((query) => searchLink(query, query, { dir: "auto" })));
 }
 
 /** A list's records show only in a search that names it. @param {string} author a from: clause, or "" */

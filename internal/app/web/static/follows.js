@@ -49,8 +49,8 @@ export function startFollows() {
   byId("open-profile").addEventListener("click", load);
   byId("follows-section").addEventListener("toggle", drawList);
   repeat(reloadEveryMs, load);
-  // A timeline shows another device's follow at once, and its buttons must agree.
-  repeat(dueMs / 2, async () => void (isAmongFollowed() && (await load())));
+  // Another device's follow is due like any write, in a timeline and on a button.
+  repeat(dueMs / 2, async () => void ((isAmongFollowed() || document.querySelector(".follow-key")) && (await load())));
 }
 
 /** @param {import("./identity.js").Identity} identity @returns {Promise<{keys: string[], gap?: string}>} */

@@ -1,13 +1,13 @@
 // Takes back what an identity has published, and takes the identity off this peer.
 import { addActivity, pendingNote } from "./activity.js";
-import { call } from "./api.js";
+import { asHarmless, call } from "./api.js";
 import { confirmFirst } from "./confirm.js";
 import { noteDeleted } from "./deleted.js";
 import { button, byId, count, element, sleep } from "./dom.js";
 import { labelOf, listOwnKey, loadIdentities, unchoose } from "./identity.js";
 import { forgetKey, prepareWithKey } from "./ownkey.js";
-import { isOfList, loadPending, pendingWrites, postOf } from "./outbox.js";
-import { latestOfOwnKey, sendDelete, unsavedOf } from "./writes.js";
+import { loadPending, pendingWrites, postOf } from "./outbox.js";
+import { sendDelete } from "./writes.js";
 
 export function clearLeaving({ key }) {
   byId("leaving").hidden = !key;
@@ -90,13 +90,13 @@ async function purge(line, body) {
 const purgeSettles = 10_000;
 
 async function deleteEach(line, identity) {
-  const [states, posts] = [new Map(), new Set()]; // by id. The other records are those of lists.
-  const counted = (state) => [...posts].filter((id) => states.get(id) === state).length;
+  const states = new Map(); // by id
+  let plan = { posts: [] };
+  const counted = (state) => plan.posts.filter((id) => states.get(id) === state).length;
   const showProgress = () => line.show("pending", `${counted("saved")} deleted so far. Keep this tab open: only it can sign the deletes.`);
-  async function deleteAll(records) {
-    for (const [id, record] of records) {
+  async function deleteAll() {
+    for (const id of [...plan.posts, ...plan.lists]) {
       if (states.get(id) === "saved") continue;
-      if (!isOfList(record)) posts.add(id);
       showProgress();
       try {
         states.set(id, (await sendDelete(identity, id)).state);
@@ -110,19 +110,20 @@ async function deleteEach(line, identity) {
   }
   showProgress();
   // Only what is listed before the purge is surely older than it, even if its date is a little ahead. The network takes the rest.
-  const { records: first, areAll } = await latestOfOwnKey(identity.key);
+  plan = await call("POST", "/v1/purges/plan", { body: { key: identity.key } }).catch(asHarmless);
   const submit = await prepareWithKey(identity.key, { purge: { all: true } });
   let begun = await submit();
-  await Promise.all([deleteAll(first), sleep(purgeSettles)]);
+  await Promise.all([deleteAll(), sleep(purgeSettles)]);
   await loadPending();
-  const unsaved = unsavedOf(identity.key).map(postOf);
+  // A delete that has not met its post is not waited for: the purge stops that.
+  const unsaved = pendingWrites("delete").filter(({ text, labels }) => text || labels).map(postOf);
   for (const id of states.keys()) if (!unsaved.includes(id)) states.set(id, "saved"); // it has left the outbox
-  await deleteAll(first);
+  await deleteAll();
   if ([...states.values()].includes("pending")) return line.show("ended", `${counted("saved")} deleted, and some are pending. ${pendingNote}`);
   await line.whilePending(async () => {
     if (begun.state === "pending") begun = await submit();
     if (begun.state === "pending") return "pending";
-    line.show("deleted", areAll ? goneNote(counted("saved")) : "Your posts are gone from every search within 10 s.");
+    line.show("deleted", plan.whole ? goneNote(counted("saved")) : "Your posts are gone from every search within 10 s.");
   });
 }
 

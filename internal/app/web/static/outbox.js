@@ -30,9 +30,6 @@ export function nameWrites(ids, name) {
 const lists = { "has:follows": "A change to whom you follow", "has:mutes": "A change to your public list of mutes" };
 Object.assign(lists, { "has:unfollows": lists["has:follows"], "has:unmutes": lists["has:mutes"] });
 
-/** @param {{text?: string, labels?: string[]}} record */
-export const isOfList = ({ text, labels = [] }) => !text && labels.some((label) => Object.hasOwn(lists, label));
-
 /** What a write to a list is for, or nothing for another write. @param {Write} write @returns {string | undefined} */
 export const listChangeOf = ({ id, labels = [] }) => new Map(kept("write-names")).get(id) ?? labels.map((label) => lists[label]).find(Boolean);
 
