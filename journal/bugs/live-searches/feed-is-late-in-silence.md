@@ -19,7 +19,7 @@
 **Fix.** If nobody answers a renewal, the other holders or the lookup after them, and the peer has heard nothing for a renewal's 7 s, the stream says so at once. Silence alone would not do, since a feed without watches asks nothing for longer than that.
 
 **Left.** The tester's script, on a busy machine, now took 13.0 s at its first cut, and still 26.3 s at a second one a minute later. By reading, the feed had given up its watches at the first, and takes them again only after seven turns, so it had no renewals to fail.
-A stream of one shard renews only every 7 s, and the tester saw it take 13 to 20 s. That was not measured again.
+A stream of one shard renews only every 7 s, and the tester saw it take 13 to 20 s. That was not measured again. [Pings](empty-feed-misses-its-lost-link.md) have since replaced this fix.
 
 **Cost.** Feeds on a crowded or thin upload say `unavailable` more often.
 

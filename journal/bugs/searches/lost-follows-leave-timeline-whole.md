@@ -16,7 +16,7 @@
 | A name with no bearer | is nobody's only if its shard has no gap. |
 | A live search | says `skipped` up to the gap's date, and is `current` from there. |
 
-**Left.** `skipped` has no way to say "any date". So a stream whose list or name has the loss owns up to the gap's dates, and then goes on without the authors that were lost.
+**Left.** `skipped` has no way to say "any date". So a stream whose list or name has the loss owns up to the gap's dates, and then goes on without the authors that were lost. [It now says so](../live-searches/stream-is-current-without-lost-authors.md).
 
 **Cost.** A new stream of a rare word says `skipped` once for as long as its range has the mark, accepted or not.
 
