@@ -3,7 +3,7 @@ import { hasLink, linkSpellings } from "./links.mjs";
 import { clauseOf, isExcludedIn, isRequiredIn } from "./patterns.mjs";
 import { maybe, no, parseQuery, yes } from "./query.mjs";
 import { readingsOf } from "./readings.mjs";
-import { inOneSpelling, withChillus } from "./spellings.mjs";
+import { inOneSpelling, unfoldedSpelling } from "./spellings.mjs";
 import { fold, read } from "./words.mjs";
 
 /** @typedef {{author: string, time: string, text: string, labels: string[]}} Content */
@@ -22,7 +22,7 @@ function hasWords(typed) {
   const clause = clauseOf(typed);
   if (!clause) return () => maybe;
   const isExcluded = isExcludedIn(clause);
-  const others = withChillus(typed) === typed ? linkSpellings(typed) : [withChillus(typed)];
+  const others = unfoldedSpelling(typed) === typed ? linkSpellings(typed) : [unfoldedSpelling(typed)];
   const spellings = [clause, ...others.flatMap((other) => clauseOf(other) ?? [])].map(isRequiredIn);
   return ({ readings, isNegated }) => verdict(isNegated ? isExcluded(readings) : spellings.some((is) => is(readings)));
 }
@@ -99,28 +99,54 @@ export function matcher(query, me) {
 }
 
 /** What a word loses when it is loosened, as in internal/data/text/loose.go. */
-const punctuation = /^['‘’¿¡[{「『.;:!?\]}」』…、。，．！？；：،؛؟।]$/u;
+const signs = "['‘’¿¡[{「『.;:!?\\]}」』…、。，．！？；：،؛؟।]";
+const punctuation = new RegExp(`^${signs}$`, "u");
+
+const word = "[\\p{L}\\p{M}]+(?:-\\p{L}[\\p{L}\\p{M}]*)*";
+const forms = new RegExp(`^\\((${word}) OR (${word}(?: OR ${word})*)\\)`, "u");
+const parts = new RegExp(`(?=\\p{L})${word}|[^]`, "gu");
+const listed = `${signs}*${word}${signs}*`;
+/** Words with commas between them, which are one side of an OR. */
+const list = new RegExp(`(?<![^ (])(${listed}(?:,${listed})+,*)(?![^ )])`, "u");
 
 /**
- * Reports whether a query is the typed one, but for some words that have become "(word OR its OR forms)".
  * The module has no stemmer. It takes for a form whatever begins as the word does, and is about as long.
+ * @type {(word: string) => (form: string) => boolean}
+ */
+const isFormOf = (word) => (form) => {
+  const [a, b] = [word, form].map((spelled) => fold(spelled).replace(/^(.)y/u, "$1i")); // dying is of die
+  return b.length <= a.length + 8 && b.startsWith(a.slice(0, Math.max(2, a.length - 6)));
+};
+
+/**
+ * Returns what follows a loosening of some typed text, with which rest must begin.
+ * @type {(rest: string, typed: string) => string | undefined}
+ */
+function afterLoosening(rest, typed) {
+  let isAfterGroup = false;
+  for (const part of typed.match(parts) ?? []) {
+    const [group, first, others] = rest.match(forms) ?? [];
+    const isLoosened = group !== undefined && first === part && others.split(" OR ").every(isFormOf(first));
+    if (isLoosened) rest = rest.slice(group.length);
+    else if (rest.startsWith(part)) rest = rest.slice(part.length);
+    else if (!punctuation.test(part) || !(group || isAfterGroup)) return undefined;
+    isAfterGroup = isLoosened || (isAfterGroup && punctuation.test(part));
+  }
+  return rest;
+}
+
+/**
+ * Reports whether a query is the typed one, but for some words that have become "(word OR its OR forms)", and some
+ * lists of words that have got parentheses.
  * @type {(loose: unknown, typed: string) => boolean}
  */
 export function isLoosening(loose, typed) {
-  if (typeof loose !== "string") return false;
-  /** @type {(word: string) => (form: string) => boolean} */
-  const isFormOf = (word) => (form) => {
-    const [a, b] = [word, form].map((spelled) => fold(spelled).replace(/^(.)y/u, "$1i")); // dying is of die
-    return b.length <= a.length + 8 && b.startsWith(a.slice(0, Math.max(2, a.length - 6)));
-  };
-  let [rest, isAfterGroup] = [loose, false];
-  for (const part of typed.match(/\p{L}[\p{L}\p{M}]*|[^]/gu) ?? []) {
-    const [group, word, forms] = rest.match(/^\(([\p{L}\p{M}]+) OR ([\p{L}\p{M}]+(?: OR [\p{L}\p{M}]+)*)\)/u) ?? [];
-    const isLoosened = group !== undefined && word === part && forms.split(" OR ").every(isFormOf(word));
-    if (isLoosened) rest = rest.slice(group.length);
-    else if (rest.startsWith(part)) rest = rest.slice(part.length);
-    else if (!punctuation.test(part) || !(group || isAfterGroup)) return false;
-    isAfterGroup = isLoosened || (isAfterGroup && punctuation.test(part));
+  let rest = typeof loose === "string" ? loose : undefined;
+  for (const [i, text] of typed.split(list).entries()) {
+    if (rest === undefined) return false;
+    /** @type {string | undefined} */
+    const grouped = i % 2 === 1 && rest.startsWith("(") ? afterLoosening(rest.slice(1), text) : undefined;
+    rest = grouped?.startsWith(")") ? grouped.slice(1) : afterLoosening(rest, text);
   }
   return rest === "";
 }

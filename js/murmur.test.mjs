@@ -67,6 +67,7 @@ test("a loose search finds other forms, and a gateway cannot pass off other word
   const { query, results } = await bob.search(typed, { loose: true });
   assert.deepEqual([query.includes("(comes OR come"), results.map(({ id }) => id)], [true, [question]]);
   const { isLoosening } = await import("./matching.mjs");
+  assert.ok(!isLoosening("x OR (a,-b)", "x OR a,-b"));
   assert.ok(isLoosening("((cats OR cat) OR dog) -x", "(cats OR dog) -x"));
   for (const ran of ["(cats OR spam) -x", "(cats OR cat)", "(cats OR cat) -x OR spam", null]) {
     assert.ok(!isLoosening(ran, "cats -x"));

@@ -126,11 +126,15 @@ function isToken(wanted, post, j) {
   );
 }
 
-/** Spaces and hyphens stand for any gap. @type {(wanted: Wanted[], i: number, got: string) => boolean} */
+/** A Korean compound is written with a space too. @type {(wanted: Wanted[], i: number) => boolean} */
+const partsCompound = (wanted, i) =>
+  i >= 2 && /^[가-힣]{4}$/.test(wanted.slice(i - 2, i + 2).map(({ gap, text }, n) => (n > 0 ? gap : "") + text).join(""));
+
+/** Spaces, hyphens and the dot of a katakana name stand for any gap. @type {(wanted: Wanted[], i: number, got: string) => boolean} */
 function allowsGap(wanted, i, got) {
   const { gap, kind } = wanted[i];
-  if (gap === "") return got === "" || wanted[i - 1].kind !== unspaced || kind !== unspaced;
-  return /[ ,]/.test(gap) || ["-", tie].includes(gap) || gap.replaceAll("~", "〜") === got.replaceAll("~", "〜");
+  if (gap === "") return got === "" || wanted[i - 1].kind !== unspaced || kind !== unspaced || (got === " " && partsCompound(wanted, i));
+  return /[ ,]/.test(gap) || ["-", "・", tie].includes(gap) || gap.replaceAll("~", "〜") === got.replaceAll("~", "〜");
 }
 
 /** @type {(wanted: Wanted[], i: number, post: Reading, j: number) => boolean} */

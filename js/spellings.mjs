@@ -15,7 +15,18 @@ const [toUrduKeys, toArabicKeys] = [urduKeys, urduKeys.map(([from, to]) => [to, 
 
 const chillus = ["ൺണ്", "ൻന്", "ർര്", "ൽല്", "ൾള്", "ൿക്", "ৎত্"].map((forms) => [forms[0], forms.slice(1)]);
 const withoutChillus = replacing(chillus);
-export const withChillus = replacing(chillus.map(([chillu, parts]) => [`${parts}\u200d`, chillu]));
+const withChillus = replacing(chillus.map(([chillu, parts]) => [`${parts}\u200d`, chillu]));
+
+const ligatures = [["װ", "וו"], ["ױ", "וי"], ["ײ", "יי"]];
+const withoutLigatures = replacing(ligatures);
+/** @type {(word: string) => string} */
+const withLigatures = (word) => word.replace(/וו|וי|יי/g, (pair) => ligatures.find(([, apart]) => apart === pair)?.[0] ?? pair);
+
+const [radicals, radicalsCharacters] = ["⺠⻁⻄⻅⻆⻉⻋⻑⻓⻔⻘⻙⻚⻛⻜⻝⻢⻣⻤⻥⻦⻧⻨⻩⻫⻬⻭⻮⻯⻰⻲", "民虎西见角贝车長长门青韦页风飞食马骨鬼鱼鸟卤麦黄斉齐歯齿竜龙亀"];
+
+/** The spelling that follows from what folding drops or keeps apart. @type {(typed: string) => string} */
+export const unfoldedSpelling = (typed) =>
+  withChillus(typed).replace(/[\u2e80-\u2eff]/g, (radical) => radicalsCharacters[radicals.indexOf(radical)] ?? radical);
 
 const tiePlaces = new RegExp(`(?<=${arabic})(?:\\u200c(?=${arabic})|[\\ufdf0-\\ufdfc])`, "g");
 
@@ -38,7 +49,7 @@ const finalLetters = (word) => [word, word.replace(/.$/u, (last) => finalTwins.g
 
 /** Makes equal the spellings of a name. @type {(folded: string) => string} */
 export const inOneSpelling = (folded) =>
-  toHiragana(withoutChillus(toArabicKeys(folded))).replaceAll("ة", "ه").replaceAll("ى", "ي");
+  toHiragana(withoutLigatures(withoutChillus(toArabicKeys(folded)))).replaceAll("ة", "ه").replaceAll("ى", "ي");
 
 /** @type {(word: string) => string[]} */
 function arabicSpellings(word) {
@@ -61,6 +72,9 @@ function numberSpellings(word) {
   return numbers.map((number) => number + unit);
 }
 
+const commonHan = /^[\u4e00-\u9fff]/;
+const loneKana = new Map([["ケ", "ヶ"], ["ヶ", "ケ"]]);
+
 const startsInArabic = new RegExp(`^${arabic}`);
 
 /** @type {(word: string) => string[]} */
@@ -70,6 +84,8 @@ function wordSpellings(word) {
   if (startsInArabic.test(word)) return [...arabicSpellings(toArabicKeys(joined)), joined, toUrduKeys(joined)];
   if (joined !== word) return [joined];
   if (/^\d/.test(word)) return numberSpellings(word);
+  const apart = withoutLigatures(word);
+  if (withLigatures(apart) !== apart) return [apart, withLigatures(apart)];
   return [contractions.find((spelled) => spelled.replace("'", "") === word) ?? withoutChillus(word)];
 }
 
@@ -80,6 +96,10 @@ function wordSpellings(word) {
 export function spellingsAt(tokens, from) {
   const { tag, tagEnd, text, kind } = tokens[from];
   const kana = [/^[ぁ-ゖゝゞー]/, /^[ァ-ヶヽヾー]/].find((syllabary) => syllabary.test(text) && text[0] !== "ー");
+  const after = tokens[from + 1];
+  if (!tag && commonHan.test(text) && after?.gap === "" && [text, "々"].includes(after.text)) {
+    return { to: from + 2, spellings: [text + (after.text === text ? "々" : text)] };
+  }
   /** @param {Token} next */
   function goesOn(next) {
     if (tag) return next.start < tagEnd;
@@ -93,7 +113,7 @@ export function spellingsAt(tokens, from) {
   if (tag.startsWith("#")) {
     spellings = [toUrduKeys, withoutChillus, toHiragana, toKatakana].map((respell) => respell(tag));
     spellings.push(...finalLetters(toArabicKeys(tag)));
-  } else if (!tag && kana) spellings = [toHiragana(word), toKatakana(word)];
+  } else if (!tag && kana) spellings = [toHiragana(word), toKatakana(word), loneKana.get(word) ?? word];
   else if (!tag && kind === letter) spellings = wordSpellings(word);
   return { to, spellings: spellings.filter((spelling) => spelling !== (tag || word)) };
 }

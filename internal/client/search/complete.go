@@ -31,8 +31,14 @@ type prefetch struct {
 	began   time.Time
 	// done is closed once posts or people is set.
 	done   chan struct{}
-	posts  []api.Post
+	posts  DatedPage
 	people []api.Profile
+}
+
+// isStale goes by the page's own date, since one from relays can be seconds old when it is read.
+func (p *prefetch) isStale() bool {
+	isOld := func(t time.Time) bool { return !t.IsZero() && hot.Age(t) > prefetchLasts }
+	return isOld(p.began) || async.Ready(p.done) && isOld(p.posts.AsOf)
 }
 
 // prefetches are the latest, oldest first.
@@ -70,13 +76,16 @@ func (r *Reader) Completions(ctx context.Context, request api.Request, me Me) (c
 
 func (r *Reader) wordsAfter(ctx context.Context, others api.Request, start string, me Me) (words []string) {
 	var posts []api.Post
-	if search, _ := text.ParseSearch(others.Query); len(search) == 1 {
+	if search, _ := text.ParseSearch(others.Query); len(search) == 1 || others.Query == "" && text.IsKorean(start) {
 		others.Limit = api.DefaultLimit
-		narrowed := others
-		narrowed.Query = strings.TrimSpace(others.Query + " " + vocabulary.Start(start))
+		narrowed, prefix := others, vocabulary.Start(start)
+		if text.IsKorean(start) { // whose syllables have shards, and find the words that they begin
+			prefix = start
+		}
+		narrowed.Query = strings.TrimSpace(others.Query + " " + prefix)
 		for _, p := range r.prefetch(ctx, narrowed, me) {
 			if p.request == others || p.request == narrowed {
-				posts = append(posts, p.posts...)
+				posts = append(posts, p.posts.Results...)
 			}
 		}
 	}
@@ -85,7 +94,7 @@ func (r *Reader) wordsAfter(ctx context.Context, others api.Request, start strin
 	}
 	typed := text.Terms(others.Query)
 	for _, word := range vocabulary.Common(r.Terms()).Completions(start, posts) {
-		if !slices.Contains(typed, word.Term) {
+		if _, folded := text.CutLastWord(word.Term); !slices.Contains(typed, folded) {
 			words = append(words, word.Term)
 		}
 	}
@@ -126,7 +135,7 @@ func (r *Reader) beginPrefetch(ctx context.Context, request api.Request, me Me) 
 	f := &r.prefetches
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.all = slices.DeleteFunc(f.all, func(p *prefetch) bool { return hot.Age(p.began) > prefetchLasts })
+	f.all = slices.DeleteFunc(f.all, (*prefetch).isStale)
 	isBegun := slices.ContainsFunc(f.all, func(p *prefetch) bool { return p.request == request })
 	out := quorum.Count(f.all, func(p *prefetch) bool { return !async.Ready(p.done) })
 	if !isBegun && out < prefetchesAtOnce && ctx.Err() == nil && !r.inTrouble() && r.workers.Enter() {
@@ -140,8 +149,7 @@ func (r *Reader) beginPrefetch(ctx context.Context, request api.Request, me Me) 
 				answer, _ := r.People(lasting, request, me)
 				p.people = answer.Results
 			} else {
-				answer, _ := r.Posts(lasting, request, me)
-				p.posts = answer.Results
+				p.posts, _ = r.DatedPosts(lasting, request, me)
 			}
 		}()
 	}

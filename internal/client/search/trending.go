@@ -13,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/client/meter"
 	"github.com/murmur-search/murmur/internal/client/trend"
+	"github.com/murmur-search/murmur/internal/client/vocabulary"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/hot"
@@ -88,8 +89,9 @@ func (r *Reader) Trending(ctx context.Context, request api.Request, me Me) (api.
 			answer.Shards, answer.Partial = append(answer.Shards, page.Shards...), answer.Partial || page.Unsettled()
 			score := trend.ScoreOf(unmuted(page.Results, me), r.Verifier.Now())
 			if score.Posts >= minTrendPosts {
-				answer.Results = append(answer.Results, api.Trend{Tag: s.tags[read], Posts: score.Posts, Authors: score.Authors})
-				weights[s.tags[read]] = score.Weight
+				tag := vocabulary.SpelledAsIn(page.Results)(s.tags[read])
+				answer.Results = append(answer.Results, api.Trend{Tag: tag, Posts: score.Posts, Authors: score.Authors})
+				weights[tag] = score.Weight
 			}
 			read, heard = read+1, heard+btoi(score.Posts > 0)
 		}

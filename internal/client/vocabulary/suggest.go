@@ -3,6 +3,7 @@ package vocabulary
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/text"
@@ -32,6 +33,16 @@ type candidate struct {
 	query string
 }
 
+// spelledAsIn writes the changed word as some posts do.
+func (c candidate) spelledAsIn(posts []api.Post) candidate {
+	words := strings.Split(c.query, " ")
+	if i := slices.Index(words, c.Term); i >= 0 {
+		words[i] = SpelledAsIn(posts)(c.Term)
+	}
+	c.query = strings.Join(words, " ")
+	return c
+}
+
 // Suggest returns near queries, best first. Search has shown a result for each.
 //
 // The first round leaves out each word in turn. What was meant is among the words of those results, however rare it
@@ -44,10 +55,11 @@ func (c Common) Suggest(query string, search Search) []string {
 		found = append(c.tryGuesses(gaps, append(c.allCorrected(query), joined...), search), c.shownBy(gaps, len(slots))...)
 	}
 	slices.SortStableFunc(found, byOdds)
-	var near []string
+	var near, folded []string
 	for _, f := range found {
-		if len(near) < MaxOffered && !slices.Contains(near, f.query) {
-			near = append(near, f.query)
+		parsed, _ := text.ParseSearch(f.query) // it has had a result
+		if len(near) < MaxOffered && !slices.Contains(folded, parsed.String()) {
+			near, folded = append(near, f.query), append(folded, parsed.String())
 		}
 	}
 	return near
@@ -153,7 +165,7 @@ func (c Common) tryGuesses(gaps []*gap, queries []string, search Search) (found 
 		if i < deep {
 			open[0].posts = append(open[0].posts, answer.Results...)
 		} else if len(answer.Results) > 0 {
-			found = append(found, tried[i-deep])
+			found = append(found, tried[i-deep].spelledAsIn(answer.Results))
 		}
 	}
 	return found
@@ -175,7 +187,7 @@ func (c Common) guesses(open []*gap, queries []string) (all []candidate) {
 	}
 	if len(open) > 0 && c[open[0].Word] == 0 {
 		for _, guess := range c.Guesses(open[0].Word, maxTries) {
-			lists[2] = append(lists[2], candidate{Word{Change: OneTypo, Level: c[guess]}, open[0].With(guess)})
+			lists[2] = append(lists[2], candidate{Word{Term: guess, Change: OneTypo, Level: c[guess]}, open[0].With(guess)})
 		}
 	}
 	for i := range maxTries {

@@ -39,6 +39,7 @@ type Common map[string]byte
 
 // A Word is one that may have been meant.
 type Word struct {
+	// Term is spelled as in the posts, and folded if none has it.
 	Term   string
 	Change Change
 	// Authors counts those of the posts who have used it, so that one author's many posts weigh as one.
@@ -97,7 +98,13 @@ func (c Common) choose(typed string, posts []api.Post, judge func(term string) (
 		authors[term] = nil
 	}
 	for _, post := range posts {
-		for _, term := range text.Terms(post.Text) {
+		terms := text.Terms(post.Text)
+		for word := range text.Written(post.Text) {
+			if text.IsKorean(word) { // whose terms are its syllables
+				terms = append(terms, word)
+			}
+		}
+		for _, term := range terms {
 			if !slices.Contains(authors[term], post.Author) {
 				authors[term] = append(authors[term], post.Author)
 			}
@@ -107,10 +114,38 @@ func (c Common) choose(typed string, posts []api.Post, judge func(term string) (
 		if term == typed || strings.HasPrefix(term, "#") != strings.HasPrefix(typed, "#") {
 			continue
 		}
-		if change, near := judge(term); near && text.IsWord(term) {
+		if change, near := judge(term); near && (text.IsWord(term) || text.IsKorean(term)) {
 			words = append(words, Word{term, change, len(by), c[term]})
 		}
 	}
 	slices.SortFunc(words, Compare)
+	spell := SpelledAsIn(posts)
+	for i := range words {
+		words[i].Term = spell(words[i].Term)
+	}
 	return words
+}
+
+// SpelledAsIn returns how most of some posts' authors write a folded word or hashtag. Any other stays as it is.
+func SpelledAsIn(posts []api.Post) func(term string) string {
+	authors := map[string]map[string][]string{} // by term and spelling
+	for _, post := range posts {
+		for term, written := range text.Written(post.Text) {
+			if authors[term] == nil {
+				authors[term] = map[string][]string{}
+			}
+			if by := authors[term][written]; !slices.Contains(by, post.Author) {
+				authors[term][written] = append(by, post.Author)
+			}
+		}
+	}
+	return func(term string) string {
+		best := term
+		for _, written := range slices.Sorted(maps.Keys(authors[term])) {
+			if len(authors[term][written]) > len(authors[term][best]) {
+				best = written
+			}
+		}
+		return best
+	}
 }

@@ -165,10 +165,13 @@ func (l language) stemOf(word string) string {
 	return string(fold(nil, env.Current()))
 }
 
+// leastInflected letters has the shortest word that gets other forms.
+const leastInflected = 3
+
 // formsOf returns the forms of a word besides the known ones, the likeliest first. Its languages take turns.
 func formsOf(typed string, tags, known []string) (forms []string) {
 	word := strings.ToLower(norm.NFC.String(typed))
-	if length := utf8.RuneCountInString(word); length < 3 || length > 30 {
+	if length := utf8.RuneCountInString(word); length < leastInflected || length > 30 {
 		return nil
 	}
 	var each [][]string

@@ -20,6 +20,20 @@ var (
 
 func isSyllable(r rune) bool { return r >= firstSyllable && r <= lastSyllable }
 
+// partsCompound reports whether two syllables or more stand on each side of the start of a pattern's token i, with no
+// gap. A compound of those is written with a space too. A single syllable would join the ends of unrelated words.
+func (p pattern) partsCompound(i int) bool {
+	if i < 2 || i+2 > len(p.tokens) {
+		return false
+	}
+	return IsKorean(string(p.folded[p.tokens[i-2].start:p.tokens[i+1].end]))
+}
+
+// IsKorean reports whether a word is of whole Hangul syllables.
+func IsKorean(word string) bool {
+	return word != "" && !strings.ContainsFunc(word, func(r rune) bool { return !isSyllable(r) })
+}
+
 // keystrokes spells out the syllables of a text.
 func keystrokes(s string) string {
 	var keys strings.Builder

@@ -22,6 +22,18 @@ var kindCases = []struct {
 	{".NET", []string{"on .NET 8", "ASP.NET"}, []string{"a fishing net", "The end. Net gain"}},
 	{"...and", []string{"salt and"}, nil},
 
+	// Spellings of the query
+	{"時時", []string{"時々雨", "時時"}, []string{"時 々", "人々の時"}},
+	{"時々雨", []string{"時々雨", "時時雨"}, []string{"時雨", "時時"}},
+	{"霞ケ関", []string{"霞ヶ関で会う", "霞ケ関"}, []string{"霞関"}},
+	{"3ヶ月", []string{"3ケ月", "3ヶ月"}, nil},
+	{"ニューヨーク・タイムズ", []string{"ニューヨークタイムズを", "ニューヨーク・タイムズ", "ニューヨーク タイムズ"},
+		[]string{"ニューヨークのタイムズ"}},
+	{"서울지하철", []string{"서울 지하철 파업이 끝났다", "서울지하철"}, []string{"서울, 지하철", "서 울지하철", "서울지하 철"}},
+	{"가방", []string{"가방에"}, []string{"아버지가 방에"}},
+	{"וואסער", []string{"דאָס װאַסער איז קאַלט", "וואסער"}, []string{"ואסער"}},
+	{"צװײ", []string{"צוויי", "צװײ"}, nil},
+
 	// Prefixes
 	{"storm flo*", []string{"storm flo", "Floods, storm", "#flooding storm", "storm l'flotte"},
 		[]string{"storm fl", "storm reflow", "flood"}},

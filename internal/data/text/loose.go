@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // maxForms bounds the other forms of a word, since a search may read a shard for each.
@@ -14,7 +16,7 @@ var (
 	letters = regexp.MustCompile(`^[\pL\pM]+$`)
 	// punctuated is a word among signs that mean nothing to a search, unlike those of #tag, .net or c++.
 	// js/matching.mjs has the same signs.
-	punctuated = regexp.MustCompile(`^['‘’¿¡[{「『…]*([\pL\pM]+)[.;:!?'’\]}」』…、。，．！？；：،؛؟।]*$`)
+	punctuated = regexp.MustCompile(`^['‘’¿¡[{「『…]*([\pL\pM]+(?:-\pL[\pL\pM]*)*)[.;:!?'’\]}」』…、。，．！？；：،؛؟।]*$`)
 )
 
 // A wantedWord stands from start to end of a query, with its punctuation.
@@ -30,8 +32,11 @@ type wantedWord struct {
 //
 // The outcome depends on nothing else, so every page of a search runs the same query, and no peer can steer it.
 func Loosen(query, tag string) string {
-	if _, err := ParseSearch(query); err != nil {
+	if !parses(query) {
 		return query // its own error is the clearest
+	}
+	if grouped := groupLists(query); parses(grouped) {
+		query = grouped
 	}
 	pieces := cutPieces(query)
 	var named []string
@@ -52,18 +57,61 @@ func Loosen(query, tag string) string {
 func withMoreForms(query string, words []wantedWord, tags []string) []wantedWord {
 	more := make([][]string, len(words))
 	for i, w := range words {
-		more[i] = formsOf(w.word, tags, w.forms)
+		more[i] = formsOfJoined(w.word, tags, w.forms)
 	}
 	for most := maxForms; most > 0; most-- {
 		grown := slices.Clone(words)
 		for i, w := range words {
 			grown[i].forms = slices.Concat(w.forms, more[i][:min(most, len(more[i]), MaxAlternatives-1-len(w.forms))])
 		}
-		if _, err := ParseSearch(spellOut(query, grown)); err == nil {
+		if parses(spellOut(query, grown)) {
 			return grown
 		}
 	}
 	return words
+}
+
+func parses(query string) bool {
+	_, err := ParseSearch(query)
+	return err == nil
+}
+
+// formsOfJoined is formsOf for a word that may have hyphens. Its last part takes the endings.
+func formsOfJoined(word string, tags, known []string) (forms []string) {
+	last := strings.LastIndex(word, "-") + 1
+	if first, _ := utf8.DecodeRuneInString(word); last == 0 || !unicode.IsLetter(first) {
+		return formsOf(word, tags, known)
+	}
+	lead := "" // a short part has no forms by itself, as in check-in
+	if utf8.RuneCountInString(word[last:]) < leastInflected {
+		lead = strings.ToLower(word[strings.LastIndex(word[:last-1], "-")+1 : last-1])
+	}
+	for _, form := range formsOf(lead+word[last:], tags, nil) {
+		ending, found := strings.CutPrefix(form, lead)
+		if form = word[:last] + ending; found && punctuated.MatchString(form) && !slices.Contains(known, form) {
+			forms = append(forms, form)
+		}
+	}
+	return forms
+}
+
+// groupLists puts "a,b" in parentheses where it is a side of an OR, which would take only one of its two groups.
+func groupLists(query string) string {
+	pieces, grouped := cutPieces(query), query
+	for _, i := range slices.Backward(wantedPieces(pieces)) {
+		end := len(query) - pieces[i].after
+		start := end - len(pieces[i].typed)
+		standsApart := (start == 0 || strings.ContainsAny(query[start-1:start], " (")) &&
+			(end == len(query) || strings.ContainsAny(query[end:end+1], " )"))
+		if standsApart && isBesideOR(pieces, i) && len(wordsOf(pieces[i].typed, start)) > 1 {
+			grouped = grouped[:start] + "(" + grouped[start:end] + ")" + grouped[end:]
+		}
+	}
+	return grouped
+}
+
+func isBesideOR(pieces []piece, i int) bool {
+	return i > 0 && pieces[i-1].is("OR") || i+1 < len(pieces) && pieces[i+1].is("OR")
 }
 
 func spellOut(query string, words []wantedWord) string {
@@ -79,9 +127,7 @@ func spellOut(query string, words []wantedWord) string {
 func wantedWords(query string, pieces []piece) (words []wantedWord) {
 	for _, i := range wantedPieces(pieces) {
 		listed := wordsOf(pieces[i].typed, len(query)-pieces[i].after-len(pieces[i].typed))
-		// An OR takes all of "a,b" for its side, and would take only one of two groups.
-		besideOR := i > 0 && pieces[i-1].is("OR") || i+1 < len(pieces) && pieces[i+1].is("OR")
-		if len(listed) == 1 || !besideOR {
+		if len(listed) == 1 || !isBesideOR(pieces, i) {
 			words = append(words, listed...)
 		}
 	}

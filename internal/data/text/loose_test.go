@@ -52,6 +52,9 @@ func TestALooseSearchFindsOtherForms(t *testing.T) {
 		{"", "gas", "gases", "gasp"},
 		{"", "add", "added adding", "ads"},
 		{"", "added", "add adds", "ads"},
+		{"", "check-in", "check-ins check-in", "check-out checking"},
+		{"", "E-Mails,", "e-mail", "mails"},
+		{"", "storm OR ferry,cancel", "ferries,cancelled storms", "ferries cancelled"},
 		{"no such language", "cats", "cat", "cater"},
 	} {
 		loose := Loosen(c.typed, c.tag)
@@ -101,6 +104,7 @@ func FuzzALooseSearchFindsWhatTheExactOneDoes(f *testing.F) {
 	f.Add("(cats OR dogs) NOT (birds fish) isnt,-x", "de", "dogs isn't birds")
 	f.Add("مطار ǅungle İller", "tr", "المطار džungle iller")
 	f.Add("¿cats? OR dogs, birds.,fish", "es", "dogs fish birds")
+	f.Add("cats OR dogs,check-in OR (a,b)", "", "dogs check in")
 	f.Fuzz(func(t *testing.T, typed, tag, post string) {
 		exact, err := ParseSearch(typed)
 		loose, looseErr := ParseSearch(Loosen(typed, tag))
@@ -135,6 +139,8 @@ func TestTheJavaScriptModuleAcceptsEveryLoosening(t *testing.T) {
 			}
 		}
 	}
+	queries = append(queries, "check-in", "never-dying e-mails!", "x-ray.com cats", "storm OR ferry,cancel",
+		"(cats,dogs, OR ¿cats?,the) birds", "cats OR dogs,birds,-x", "a,b OR c", "cats OR\u00a0dogs,birds")
 	var cases [][2]string
 	for _, typed := range queries {
 		for _, l := range languages {

@@ -156,15 +156,15 @@ func (p pattern) fits(want []byte, end int, got []byte) bool {
 }
 
 // allowsGap reports whether a post may have got before the pattern's token i.
-// Spaces and hyphens stand for any gap. Other punctuation must be the same, or
+// Spaces, hyphens and the dot of a katakana name stand for any gap. Other punctuation must be the same, or
 // "example.org" would find "for example, org charts".
 func (p pattern) allowsGap(i int, got []byte) bool {
 	want := p.gap(i)
 	if len(want) == 0 {
 		insideWord := p.tokens[i-1].class == unspaced && p.tokens[i].class == unspaced
-		return !insideWord || len(got) == 0
+		return !insideWord || len(got) == 0 || string(got) == " " && p.partsCompound(i)
 	}
-	return bytes.ContainsAny(want, " ,") || string(want) == "-" || string(want) == tie ||
+	return bytes.ContainsAny(want, " ,") || string(want) == "-" || string(want) == "・" || string(want) == tie ||
 		bytes.Equal(want, got) || withOneWaveDash(want) == withOneWaveDash(got)
 }
 

@@ -293,6 +293,9 @@ func TestTheJavaScriptModuleMatchesWordsExactlyAsAPeerDoes(t *testing.T) {
 		"צה|ל|ג|׳|״|#| |a",
 		"https://|www.|a|b|ü|.org|.js|.de|-|.|/|@|?utm_a=|%C3%BC|xn--tda|#| ",
 		"a|ab|b|*|*|#|@|-|.org|_|,|'|雨| | ",
+		"時|時|々|人|ケ|ヶ|カ|・|⻑|長|#| |*",
+		"서울|지하|철|서울|지하| | |#|,",
+		"ו|י|װ|ױ|ײ|א|'|#| ",
 	} {
 		pieces := strings.Split(soup, "|")
 		for range 4000 {

@@ -66,6 +66,9 @@ func Slots(query string) (slots []Slot, joined []string) {
 	return slots, joined
 }
 
+// A word is elided before a vowel, as in l'électricité. What follows the apostrophe of it's or we'll is no word.
+var elided, afterElision = regexp.MustCompile(`^[-"]*\pL+'$`), regexp.MustCompile(`^[aeiouyh]`)
+
 // CutLastWord cuts what is being typed before its last word, #hashtag or @name, which it folds.
 // That is empty after a space, and in a filter's value, unless that is a name.
 func CutLastWord(typed string) (before, word string) {
@@ -79,6 +82,7 @@ func CutLastWord(typed string) (before, word string) {
 	word = string(fold(nil, typed[len(before):]))
 	folded := string(fold(nil, before)) // so that any space or quote counts, as it does in a search
 	if lead := folded[strings.LastIndexAny(folded, " (")+1:]; strings.Trim(lead, `-"`) != "" &&
+		(!elided.MatchString(lead) || !afterElision.MatchString(word)) &&
 		(!strings.HasPrefix(word, "@") || !strings.HasSuffix(lead, "from:")) {
 		return typed, ""
 	}

@@ -68,6 +68,8 @@ func TestTheLastWordThatIsBeingTyped(t *testing.T) {
 		"(storm OR flo":    {"(storm OR ", "flo"},
 		"storm -from:@Ad":  {"storm -from:", "@ad"},
 		"storm since:20":   {"storm since:20", ""},
+		"panne l'élec":     {"panne l'", "elec"},
+		"it's":             {"it's", ""},
 		"ada@exam":         {"ada@exam", ""},
 		"https://bbc.co/n": {"https://bbc.co/n", ""},
 		"台風\u3000#地震":      {"台風\u3000", "#地震"},

@@ -105,6 +105,11 @@ func (p pattern) spellingsAt(i int) (to int, spellings []string) {
 		})
 		run := string(p.stretch(i, to))
 		spellings = []string{strings.Map(toHiragana, run), strings.Map(toKatakana, run)}
+		if twin, found := loneKana[run]; found {
+			spellings = append(spellings, twin)
+		}
+	case p.isRepeated(i):
+		to, spellings = i+2, []string{p.word(i) + p.word(i), p.word(i) + iterationMark}
 	case t.class == letter:
 		extend(func(next int) bool {
 			gap := string(p.gap(next))
@@ -115,6 +120,35 @@ func (p pattern) spellingsAt(i int) (to int, spellings []string) {
 		to = i + 1
 	}
 	return to, spellings
+}
+
+// iterationMark repeats the Han character before it.
+const iterationMark = "々"
+
+func (p pattern) isRepeated(i int) bool {
+	first, _ := utf8.DecodeRune(p.tokens[i].in(p.folded))
+	return isCommonHan(first) && i+1 < len(p.tokens) && len(p.gap(i+1)) == 0 &&
+		(p.word(i+1) == p.word(i) || p.word(i+1) == iterationMark)
+}
+
+// loneKana stand in place names and counters, in either size.
+var loneKana = map[string]string{"ケ": "ヶ", "ヶ": "ケ"}
+
+// A Yiddish keyboard has one key for each of three pairs of letters.
+var (
+	withLigatures    = strings.NewReplacer("וו", "װ", "וי", "ױ", "יי", "ײ")
+	withoutLigatures = strings.NewReplacer("װ", "וו", "ױ", "וי", "ײ", "יי")
+)
+
+// Text from a PDF may have a radical for the character that looks like it. Folding mends only the Kangxi radicals.
+var radicals, radicalsCharacters = []rune("⺠⻁⻄⻅⻆⻉⻋⻑⻓⻔⻘⻙⻚⻛⻜⻝⻢⻣⻤⻥⻦⻧⻨⻩⻫⻬⻭⻮⻯⻰⻲"),
+	[]rune("民虎西见角贝车長长门青韦页风飞食马骨鬼鱼鸟卤麦黄斉齐歯齿竜龙亀")
+
+func fromRadical(r rune) rune {
+	if i := slices.Index(radicals, r); i >= 0 {
+		return radicalsCharacters[i]
+	}
+	return r
 }
 
 var joiners = strings.NewReplacer("'", "", tie, "")
@@ -134,6 +168,9 @@ func wordSpellings(word string) []string {
 	}
 	if spelled, found := contractionsByLetters[word]; found {
 		return []string{spelled}
+	}
+	if apart := withoutLigatures.Replace(word); withLigatures.Replace(apart) != apart {
+		return []string{apart, withLigatures.Replace(apart)}
 	}
 	return []string{withoutChillus.Replace(word)}
 }
@@ -162,8 +199,8 @@ var contractionsByLetters = func() map[string]string {
 
 // unfoldedSpellings returns those that follow from what folding drops, so that no replica could find them.
 func unfoldedSpellings(typed string) []string {
-	if joined := withChillus.Replace(typed); joined != typed {
-		return []string{joined}
+	if other := strings.Map(fromRadical, withChillus.Replace(typed)); other != typed {
+		return []string{other}
 	}
 	return linkSpellings(typed)
 }

@@ -32,3 +32,14 @@ func TestALinksSpellingsDoNotUseUpTheAlternatives(t *testing.T) {
 		t.Error("the link is not found as it was typed")
 	}
 }
+
+func TestARadicalFindsTheCharacterThatLooksLikeIt(t *testing.T) {
+	var v verdicts
+	for i, radical := range radicals {
+		query, post := string(radical)+"崎", string(radicalsCharacters[i])+"崎に行く"
+		if v.add(query, post, 1); !searchFinds(t, query, post) || !searchFinds(t, query, query) {
+			t.Errorf("%q misses %q, or itself", query, post)
+		}
+	}
+	v.expectTheSameInModule(t)
+}
