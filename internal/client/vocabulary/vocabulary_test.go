@@ -88,3 +88,12 @@ func TestAFalseMapOffersOnlySingleWords(t *testing.T) {
 		t.Errorf("%+v", words)
 	}
 }
+
+func TestAPostsWordsAreOfferedAsWritten(t *testing.T) {
+	posts := []api.Post{{Text: "die fähre"}, {Text: "서울 지하철 파업"}, {Text: "Z\u0351a\u0352l\u0353go"}}
+	for typed, want := range map[string]string{"fah": "fähre", "지하": "지하철", "za": "zalgo"} {
+		if words := (Common{}).Completions(typed, posts); len(words) != 1 || words[0].Term != want {
+			t.Errorf("%q is completed to %+v", typed, words)
+		}
+	}
+}

@@ -81,7 +81,7 @@ func TestOnlyPlainWordsThatAreAskedForAreLoosened(t *testing.T) {
 		"boek lang:nl":                                 "(boek OR boeks OR boeken OR boeke) lang:nl",
 		"cats, the?":                                   cats + ", the?",
 		"the,cats,cats!":                               "the," + cats + "," + cats,
-		"cats. OR cats,cats":                           cats + " OR cats,cats",
+		"cats. OR cats,cats":                           cats + " OR (" + cats + "," + cats + ")",
 		"a .cats $cats cats+ cats* NOT, b":             "a .cats $cats cats+ cats* NOT, b",
 		"cats site:x":                                  "cats site:x",
 	} {

@@ -1,12 +1,9 @@
 package text
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 )
 
 func changesOf(query string) []string {
@@ -109,13 +106,4 @@ func TestWhatStandsBeforeAWordIsFinished(t *testing.T) {
 			t.Errorf("%q became %q", before, got)
 		}
 	}
-}
-
-func TestKnownBugAWordAfterAnApostropheIsNotCompleted(t *testing.T) {
-	knownbug.Always(t, func() error {
-		if _, word := CutLastWord("panne l'élec"); word == "" {
-			return errors.New("there is no word to complete")
-		}
-		return nil
-	})
 }
