@@ -90,15 +90,15 @@ func TestAnyListLearnsOfAnotherDevicesFollow(t *testing.T) {
 
 func TestALoneWordThatFindsNothingIsToldWhatHelps(t *testing.T) {
 	page := openScripted(t, &scriptedPeer{answers: map[string]api.Answer[api.Post]{
-		"libary": {}, "#astro": {}, "town libary": {}, "feries": {Suggestions: []string{"ferries"}},
+		"lbirary": {}, "#astro": {}, "town lbirary": {}, "feries": {Suggestions: []string{"ferries"}},
 	}})
-	for _, query := range []string{"libary", "#astro"} {
+	for _, query := range []string{"lbirary", "#astro"} {
 		page.fill("#query", query)
 		page.sees("#suggestions", "add another word")
 		page.fill("#query", "feries")
 		page.sees("#suggestions", "These have results")
 	}
-	page.fill("#query", "town libary")
+	page.fill("#query", "town lbirary")
 	page.sees("#summary", "Nothing matches")
 	time.Sleep(500 * time.Millisecond) // for its suggestions
 	page.want(`document.querySelector("#suggestions").textContent === ""`)

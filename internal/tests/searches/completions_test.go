@@ -89,7 +89,7 @@ func TestWordsAreOfferedAsTheyAreWritten(t *testing.T) {
 }
 
 func TestSpellingsAreFoundAmongStoredPosts(t *testing.T) {
-	InWorld(t, 6, 10000, func(t *testing.T, w *World) {
+	InWorld(t, 6, 10000, func(_ *testing.T, w *World) {
 		for _, pair := range [][2]string{
 			{"時時", "時々雨"}, {"霞ケ関", "霞ヶ関"}, {"ニュー・タイム", "ニュータイム"}, {"서울지하철", "서울 지하철"},
 			{"⻑崎", "長崎"}, {"וואסער", "װאַסער"},
