@@ -71,24 +71,31 @@ func (p *Publisher) completeAll(ctx context.Context, left []holding, terms terms
 func (p *Publisher) completeEach(ctx context.Context, all []holding, terms termsOf) (completed, left []holding) {
 	nextPeriod, turns := time.Now().Add(p.untilNextPeriod()), rate.NewLimiter(rate.Every(completePause), 1)
 	awaitTurn := func() bool { return async.Sleep(ctx, time.Until(nextPeriod)) && turns.Wait(ctx) == nil }
-	var tries errgroup.Group
-	tries.SetLimit(completedAtOnce)
-	done := make([]bool, len(all))
+	return sortOut(ctx, all, func(h holding) bool {
+		return p.isComplete(ctx, h, terms) || awaitTurn() && p.complete(ctx, h, terms)
+	})
+}
+
+// sortOut tests completedAtOnce items at a time. Those that it has not begun when ctx ends fail.
+func sortOut[T any](ctx context.Context, all []T, test func(T) bool) (passed, failed []T) {
+	var tests errgroup.Group
+	tests.SetLimit(completedAtOnce)
+	passes := make([]bool, len(all))
 	for i := 0; i < len(all) && ctx.Err() == nil; i++ {
-		tries.Go(func() error {
-			done[i] = p.isComplete(ctx, all[i], terms) || awaitTurn() && p.complete(ctx, all[i], terms)
+		tests.Go(func() error {
+			passes[i] = test(all[i])
 			return nil
 		})
 	}
-	_ = tries.Wait() // none fails
-	for i, h := range all {
-		if done[i] {
-			completed = append(completed, h)
+	_ = tests.Wait() // none fails
+	for i, item := range all {
+		if passes[i] {
+			passed = append(passed, item)
 		} else {
-			left = append(left, h)
+			failed = append(failed, item)
 		}
 	}
-	return completed, left
+	return passed, failed
 }
 
 func (p *Publisher) awaitNextPeriod(ctx context.Context) bool {

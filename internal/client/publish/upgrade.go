@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
@@ -196,22 +195,7 @@ func withLateTerms(r *posting.Record) []shard.Term {
 
 // SortBySpelling tells the stored posts that are saved under their late terms from those that may not be.
 func (p *Publisher) SortBySpelling(ctx context.Context, entries []shard.Key) (saved, lacking []shard.Key) {
-	var looks errgroup.Group
-	looks.SetLimit(completedAtOnce)
-	isSaved := make([]bool, len(entries))
-	for i, key := range entries {
-		looks.Go(func() error {
-			isSaved[i] = ctx.Err() == nil && p.isComplete(ctx, holding{key: key}, withLateTerms)
-			return nil
-		})
-	}
-	_ = looks.Wait() // none fails
-	for i, key := range entries {
-		if isSaved[i] {
-			saved = append(saved, key)
-		} else {
-			lacking = append(lacking, key)
-		}
-	}
-	return saved, lacking
+	return sortOut(ctx, entries, func(key shard.Key) bool {
+		return ctx.Err() == nil && p.isComplete(ctx, holding{key: key}, withLateTerms)
+	})
 }
