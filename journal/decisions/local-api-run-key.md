@@ -31,7 +31,7 @@
 **Cost.** `--api` no longer passes an HTTP proxy. A command makes one handshake for each connection, in place of a round trip for each connection or, with `--api`, each request.
 A draft and the chosen identity do not outlive the peer's run. Only Chromium was tried; Safari before 26 is reported not to resolve such names.
 
-**Left.** A script on plain HTTP cannot tell who answers. If it has a fixed port and the peer moves, or keeps a connection across a restart, it gives away a live token, and nothing on the peer's side can know.
+**Left.** A script on plain HTTP cannot tell who answers. If it has a fixed port and the peer moves, or keeps a connection across a restart, it gives away a live token, and nothing on the peer's side can know (`TestKnownBugAScriptOnPlainHTTPGivesAwayALiveToken`).
 A browser that goes through a tunnel trusts that tunnel. An API on another loopback address keeps its origin.
 
 **Tests.** `TestACaughtTokenDoesNotLetAProgramPassForItsPeer`, `TestWhatForwardsARequestCannotReadIt`, `TestNoOtherProgramAnswersForLocalhostOnThePeersPort`,

@@ -21,7 +21,7 @@ Public networks take one member from each subnet, so nothing changes there.
 
 ## Looked at again
 
-Sets that are all on one machine, in a network of several, are still open. Nothing was built, for these reasons.
+Sets that are all on one machine, in a network of several, are still open. These ideas were first rejected by reasoning.
 
 | Idea | Why not |
 |---|---|
@@ -30,3 +30,6 @@ Sets that are all on one machine, in a network of several, are still open. Nothi
 | Take more than one replica's word that a set is on one machine | The writer asks that only when all who acknowledge share a machine, so they have one operator. |
 
 So a fix must change who is a replica, or keep a machine's further peers from storing. Both are rejected above, and the first is the one to try.
+
+**Built and not kept.** A writer called nothing saved whose set is on one machine, if its own table has a member on another. That ended the expected failure, by saving nothing:
+with ten peers on one machine and one on another, none of 40 posts of one or five words was saved in five minutes, on each of four seeds. By reasoning, one shard of the author's on that machine is enough to stop them all.

@@ -57,10 +57,19 @@ At first an accepted mark kept that sign, so any later loss of the range moved w
 
 ## Looked at again
 
-The first whole answers before any old member calls are still open. Nothing was built, for these reasons.
+The first whole answers before any old member calls are still open. These ideas were rejected by reasoning.
 
 | Idea | Why not |
 |---|---|
 | Keep the network's id outside the folder, and refuse to found over it, or mark a loss | Deleting a trial's folder and starting again leaves the same note and the same command. Every second trial would be refused or flagged. A new machine or container has no note anyway. |
 | Heed late calls that show the old founder's signed record for this address | A stranger can found a network whose founder names any address. One could then flag a network of any age. |
 | Heed late calls on the operator's word | An operator who has read `other_network` can already do better, and join the first network. |
+
+Two more were then built, and not kept. Each ran on one seed.
+
+| Attempt | Result |
+|---|---|
+| The founder flags its own pages for ten minutes after its third member has come | The answers were still whole, with two newcomers and with five. |
+| Every founder marks a loss at once, without waiting for calls | No wrong answer. But every true network is then marked too, and `TestANetworkOnOnePrivateAddressSaves` and `TestCallsFromAnotherNetworkDoNotStopATrueFounder` failed. |
+
+Until an old member calls, a true founder has the same command, folder and packets. So whatever flags the second network flags every new one.

@@ -111,3 +111,23 @@ func TestKnownBugWithoutGenerationsChownMakesACopy(t *testing.T) {
 		return nil
 	})
 }
+
+// A backup by cp -al moves the time of change too.
+func TestKnownBugWithoutGenerationsAHardLinkMakesACopy(t *testing.T) {
+	mark := filepath.Join(t.TempDir(), "mark")
+	made := func(err error) int64 {
+		var stat unix.Stat_t
+		check(t, err, unix.Stat(mark, &stat))
+		return generation(-1, &stat)
+	}
+	before := made(os.WriteFile(mark, nil, 0o600))
+	knownbug.Always(t, func() error {
+		for range 50 {
+			time.Sleep(50 * time.Millisecond)
+			if made(errors.Join(os.Link(mark, mark+".backup"), os.Remove(mark+".backup"))) != before {
+				return errors.New("the mark passes for a new one after a backup has linked to it")
+			}
+		}
+		return nil
+	})
+}

@@ -10,3 +10,7 @@ Open. Found by an independent, model-run test of the operator's tools.
 Going by those would lose posts with no flag after a restore, to spare a flag after a `chown`. The log now says when a folder is taken for a copy, and the manual names the case.
 
 **Test.** `TestKnownBugWithoutGenerationsChownMakesACopy` is expected to fail. Linux now [goes by an inode's generation](../../decisions/mark-by-inode.md), so the case is a file system that shows none.
+
+**A hard link does the same.** A backup by `cp -al` moves the original's time of change, so on overlayfs the original passes for a copy (`TestKnownBugWithoutGenerationsAHardLinkMakesACopy`).
+
+**The next to try** is the handle from `name_to_handle_at`. In one trial on tmpfs it outlasted a link, and differed for a new file of the same name. We did not try overlayfs, and a seccomp filter may kill for that call as Android's does for `statx`.

@@ -12,3 +12,6 @@ The check after each request also covers the outbox's "nothing owed", which a fa
 **Cost.** A network of five has four members while one store is broken, as it would if that peer were down.
 
 **Test.** `TestAPeerWhoseStoreHasGoneGivesUpItsPlace` in `internal/node`.
+
+**What is left.** The peer still needs a restart (`TestKnownBugOneFailedSyncStopsAStoreUntilItIsReopened`). Opening the store again in place was not tried.
+The update that failed may or may not be on disk, so all that the peer has in memory would have to be read anew, which is what a restart does.

@@ -16,4 +16,4 @@
 
 **Cost.** The store can pass its limit by the receipts and rechecks of one outbox, 1,024 writes. It then takes nothing new until it is below it. On a disk that is really full, pending posts still wait for room.
 
-**Test.** `TestPostsThatFillTheStoreAreSaved`.
+**Tests.** `TestPostsThatFillTheStoreAreSaved`. `TestKnownBugTheReceiptsOfPendingPostsPassTheLimit` shows the cost: 234 kB under a limit of 66.

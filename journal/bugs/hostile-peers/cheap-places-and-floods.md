@@ -30,6 +30,9 @@ Only the replicas' side and a hostile writer were built. The expected failures f
 So a slot buys a bounded number of shards, but a flood needs no slot. A free pass cannot be tied to a tree either. The author's shard has erased the text, so it could check no root, and it must sign anew for each holder or device that finishes the delete with other words.
 Signing only one root would let a stranger ask first, and keep the delete from its true words. This also showed that anybody can get that pass: `TestKnownBugAStrangerStoresAnothersTombstoneInAnyShards`.
 
+**Keeping the pass from strangers** was weighed, and not built. The author's shard could sign only for the author's key, its gateway or a fellow holder. But the pass goes to every replica of every term, and any of those can present it elsewhere.
+And a stranger gets the same from a post of its own, for an identity of 0.05 s. That would pass the test and stop nobody.
+
 **No fix keeps every delete.** The delete of a cancelled post shows a replica a tombstone, a slot and a shard, and the text that would tie them together is gone. An invented one shows the same. Whichever a replica refuses may be the honest one.
 Nor can it drop such a tombstone later, since a backup or a peer that was away may bring the post at any time.
 

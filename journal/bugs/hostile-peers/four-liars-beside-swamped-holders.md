@@ -17,3 +17,6 @@ Two liars then need a sleeper too, and with a crash they could already keep a wo
 With 5% of members hostile and a fifth asleep, to flag both would let liars flag about 6% of all words (computed). To have the busy holder send one post as proof is no cure, since a liar can show one that it has kept from its fellows.
 
 **Tests.** `TestFourLiarsHideNothingFromTheReadersThatASwampedSetRefuses`, and the transcript `refusals.txt`.
+
+**Flagging both was run.** With one busy holder enough in `isContested`, the expected failure was gone, and `TestLiarsThatAreTooBusyForAnInventedPostFlagNoWord` failed, as reasoned above.
+It was not kept, because it closes little: the same four liars hide the post if that holder is late like the other two.

@@ -13,4 +13,4 @@ Its test was due 64 s after the last, and was put off until the end of the rest.
 
 **Cost.** A former member that stays behind a NAT wakes its radio for about ten more tests in its first 17 minutes, and then for one in ten minutes.
 
-**What is left.** The pause still doubles, so a port that was closed for some minutes is noticed within as many again, unless the peer itself has had it mapped.
+**What is left.** The pause still doubles, so a port that was closed for some minutes is noticed within as many again, unless the peer itself has had it mapped (`TestKnownBugAnOpenedPortIsNoticedAfterOverFiveMinutes`).

@@ -43,3 +43,18 @@ Replying to a forwarded address would not help, since no forwarding can be prove
 `TestANetworkComesBackAfterRoutersRestartWithNewAddresses` failed on two or three seeds in 100, and we had blamed the rest of idle clients. But a peer with under eight contacts never rests.
 In the one failure that we traced, a mover's first round after its port had opened was vague: only familiar peers knocked. It doubled its pause to 128 s, as if a stranger had been blocked.
 Now a first vague finding is followed within 16 s under any verdict, as it already was for a reachable peer. Sixty seeds pass, which is too few to show that this was the only cause.
+
+## Routers that keep their old addresses
+
+**Open.** A model of the stale entries now shows it in virtual time: what each mover sends to the other has its old source, until it has sent nothing for two minutes.
+On eight seeds of eight a post was still pending after ten minutes (`TestKnownBugTwoRoutersThatKeepTheirOldAddressesStayApart`).
+
+Each mover does get the other's calls, and calls it at the right address. So we tried answering there.
+
+| Attempt | Result on four seeds |
+|---|---|
+| A repeated request counts as coming from the address at which this peer is calling its key in vain. The patch was told which addresses were the new ones. | Saved |
+| The same without being told: the repeats of an answered request that has no valid token are answered at the two addresses in turn | Still pending. We did not trace why. |
+
+The first shows that the path is there, and is no fix. An ordinary mover looks the same, with the addresses the other way round, and would be answered at the dead one.
+Either form also lets a key have its answers sent to another address than its packets' source. Neither was kept. A new port would get a new entry, but every forwarded port is for the old one. That was not built.
