@@ -65,13 +65,19 @@ func (j *job) followsLeap(leap posting.ID) bool {
 	return j.followsLoss || !j.Offline && !j.heardOfDoubt && uint64(j.Accepted) > leap.Until()
 }
 
-// exemptIfExposed comes before a post first goes out, if it has passed a leap. Later purges have higher epochs.
+// exemptIfExposed comes before a post first goes out, if it has passed a leap or was confirmed under a flag.
+// Later purges have higher epochs than a leap. Without one, only a note of the time tells them from a hidden one.
 func (j *job) exemptIfExposed() error {
 	signer, signs := j.secretOf(j.record.Author)
-	if !signs || j.Sent || !j.metLeap {
+	insists := j.caution.Load().Insists && j.subject.IsOriginal()
+	if !signs || j.Sent || !j.metLeap && !insists {
 		return nil
 	}
 	post, err := signer.Exempt(j.subject)
+	if err == nil && insists && post.IsExempt() {
+		note, _ := signer.Tombstone(posting.SinceID(post.Author, post.ID, j.Verifier.Now())) // which is the author's
+		err = j.SaveCutoff(j.ctx, note)
+	}
 	if err == nil {
 		j.Record, j.subject = post.Raw, post
 	}

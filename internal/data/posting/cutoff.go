@@ -18,12 +18,13 @@ import (
 //
 //	until (8), or 0 for any date | hash of the author (12) | "purge" | number (7)
 //
-// A note has no effect on posts:
+// A note deletes no post, and holds none back. The second kind says when an exempt post went out:
 //
 //	1 (8) | hash of the author (12) | "dated" | a hash (7)
+//	the post's order (8) | hash of the author (12) | "since" | the start of the post's hash (3) | Unix time (4)
 const (
 	sweptLabel, untilLabel, begunLabel, leapLabel = "swept", "until", "begun", "leapt"
-	holdLabel, noteLabel                          = "purge", "dated"
+	holdLabel, noteLabel, sinceLabel              = "purge", "dated", "since"
 )
 
 func cutoffID(author Key, order uint64, label string, value uint64) ID {
@@ -79,8 +80,8 @@ func (id ID) IsCutoff() bool {
 	return id.PurgeEpoch() > 0 || id.label() == holdLabel || id.IsNote()
 }
 
-// IsNote reports whether this is the ID of a cutoff that has no effect on posts.
-func (id ID) IsNote() bool { return id.label() == noteLabel }
+// IsNote reports whether this is the ID of a cutoff that deletes no post, and holds none back.
+func (id ID) IsNote() bool { return id.label() == noteLabel || id.IsSince() }
 
 // PurgeEpoch is the epoch that a purge begins, and 0 for any other ID.
 func (id ID) PurgeEpoch() uint16 {

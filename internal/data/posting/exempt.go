@@ -1,5 +1,10 @@
 package posting
 
+import (
+	"encoding/binary"
+	"time"
+)
+
 // An exempt post was signed while its author's shard may have lacked a purge of its date, and could not take a higher
 // epoch, since that is another ID. Holders do not apply that purge to it, nor to its edits. The mark is the top bit of
 // the text rules, which the signature covers and the sum does not.
@@ -18,7 +23,35 @@ func (s Signer) Exempt(post *Record) (*Record, error) {
 	return s.finish(f.inFormatFour(post.Author))
 }
 
-// IsExemptFrom reports whether only a sweep deletes this post for the purge with an ID.
+// IsExempt reports whether this is a post that is signed as such.
+func (r *Record) IsExempt() bool { return r.exempt }
+
+// IsExemptFrom reports whether the purge with an ID may be one that this post has passed.
 func (r *Record) IsExemptFrom(cutoff ID) bool {
 	return r.exempt && cutoff.PurgeEpoch() > 0 && cutoff.PurgeEpoch() < firstLeap
+}
+
+// SinceID returns the ID of the note that an exempt post goes out at a time. Without a leap, nothing else would tell
+// a later purge from a hidden one.
+func SinceID(author Key, post ID, t time.Time) ID {
+	return cutoffID(author, post.Order(), sinceLabel, sinceTag(post)<<32|uint64(uint32(t.Unix())))
+}
+
+func sinceTag(post ID) uint64 { return uint64(binary.BigEndian.Uint32(post[20:]) >> 8) }
+
+// IsSince reports whether this is the ID of such a note.
+func (id ID) IsSince() bool { return id.label() == sinceLabel }
+
+// Outlives reports whether only a sweep deletes this post for a purge, as far as some of its author's recalls show.
+func (r *Record) Outlives(purge ID, recalls []*Record) bool {
+	if !r.IsExemptFrom(purge) {
+		return false
+	}
+	var since int64
+	for _, note := range recalls {
+		if id := note.ID; id.IsSince() && id.Order() == r.ID.Order() && id.value()>>32 == sinceTag(r.ID) {
+			since = max(since, int64(uint32(id.value())))
+		}
+	}
+	return since == 0 || purge.Until() <= OrderAt(time.Unix(since+1, 0).Add(ClockSlack))
 }

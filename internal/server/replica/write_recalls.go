@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
@@ -25,9 +26,11 @@ func recalled(tx store.Reader, e *shard.Entry) []shard.Entry {
 		if recall := recordIn(tx, shard.Author(author, shard.Recalls), id); recall != nil {
 			recalls = append(recalls, recall)
 		}
-		return tombstonesDue(*e, recalls)
+		return tombstonesDue(*e, withNotesOn(tx, e.Record, recalls))
 	case e.Shard.Content() != shard.Recalls:
 		return nil
+	case id.IsSince():
+		return tombstonesDueIn(tx, posts, posting.FirstAt(id.Order()), posting.LastAt(id.Order()), purgesIn(tx, author)...)
 	case id.Until() > 0:
 		return tombstonesDueIn(tx, posts, posting.ID{}, posting.FirstAt(id.Until()), e.Record)
 	}
@@ -38,7 +41,7 @@ func recalled(tx store.Reader, e *shard.Entry) []shard.Entry {
 func tombstonesDue(post shard.Entry, recalls []*posting.Record) (due []shard.Entry) {
 	for _, recall := range recalls {
 		tombstone := cmp.Or(recall.TombstoneFor(post.Record.ID), recall)
-		if tombstone.ID == post.Record.ID && deletes(tombstone, post.Record) && !post.Record.IsExemptFrom(recall.ID) {
+		if tombstone.ID == post.Record.ID && deletes(tombstone, post.Record) && !post.Record.Outlives(recall.ID, recalls) {
 			due = append(due, shard.Entry{Shard: post.Shard, Record: tombstone.Unfinished()})
 		}
 	}
@@ -52,12 +55,27 @@ func tombstonesDueIn(
 	descendShard(tx, s, low, high, func(_ posting.ID, v shard.Value) bool {
 		if raw := v.Record(); len(raw) > 0 && posting.KindOf(raw) == posting.Post {
 			if post, err := posting.Parse(raw); err == nil {
-				due = append(due, tombstonesDue(shard.Entry{Shard: s, Record: post}, recalls)...)
+				due = append(due, tombstonesDue(shard.Entry{Shard: s, Record: post}, withNotesOn(tx, post, recalls))...)
 			}
 		}
 		return true
 	})
 	return due
+}
+
+// withNotesOn adds to some recalls those that may say since when a post is exempt.
+func withNotesOn(tx store.Reader, post *posting.Record, recalls []*posting.Record) []*posting.Record {
+	if !post.IsExempt() {
+		return recalls
+	}
+	home, order, all := shard.Author(post.Author, shard.Recalls).Home, post.ID.Order(), slices.Clip(recalls)
+	ascend(tx, home, posting.FirstAt(order), posting.LastAt(order), func(id posting.ID, v shard.Value) bool {
+		if note, err := posting.Parse(v.Record()); err == nil && id.IsSince() {
+			all = append(all, note)
+		}
+		return true
+	})
+	return all
 }
 
 func deletes(recall, post *posting.Record) bool {

@@ -29,3 +29,21 @@ func TestKnownBugAnImportBringsBackAPostWhoseDeleteAllItsShardsHaveLost(t *testi
 		knownbug.Always(t, func() error { return l.showsAsWhole(draft.Text) })
 	})
 }
+
+// Its peer cannot sign it as exempt.
+func TestKnownBugAHiddenPurgeDeletesAnAppsPostThatWasConfirmedUnderTheFlag(t *testing.T) {
+	beforeALoss(t, App, func(t *testing.T, l *lostShard) {
+		draft := api.Draft{Text: l.words[0], Time: time.Now().Add(-time.Hour)}
+		l.Purge(App(l.phone), api.Purge{All: true})
+		l.kill(l.phone)
+		Must(l.laptop.Confirm(l.Ctx, l.Pend(App(l.laptop), draft).ID))
+		l.Drain(l.laptop)
+		l.bringBackAsMembers()
+		knownbug.Always(t, func() error {
+			if len(l.FindAll(l.laptop, draft.Text, 1)) == 0 {
+				return errors.New("the post was saved after the purge had ended, and is gone")
+			}
+			return nil
+		})
+	})
+}

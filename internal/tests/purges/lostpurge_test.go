@@ -1,7 +1,6 @@
 package purges_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
@@ -148,8 +146,8 @@ func TestALostPurgeThatReturnsSparesAnAppsImport(t *testing.T) {
 	})
 }
 
-func TestKnownBugAHiddenPurgeDeletesAnImportThatWasConfirmedUnderTheFlag(t *testing.T) {
-	beforeALoss(t, member, func(t *testing.T, l *lostShard) {
+func TestAHiddenPurgeSparesAnImportThatWasConfirmedUnderTheFlag(t *testing.T) {
+	beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
 		draft := api.Draft{Text: l.words[0], Time: time.Now().Add(-time.Hour)}
 		l.Purge(l.phone, api.Purge{All: true})
 		l.kill(l.phone)
@@ -157,13 +155,7 @@ func TestKnownBugAHiddenPurgeDeletesAnImportThatWasConfirmedUnderTheFlag(t *test
 		Must(l.laptop.Confirm(l.Ctx, post.ID))
 		l.Drain(l.laptop)
 		l.AcceptLoss(l.members[shardHolders:])
-		l.bringBack()
-		knownbug.Always(t, func() error {
-			if len(l.FindAll(l.laptop, draft.Text, 1)) == 0 {
-				return errors.New("the post was saved after the purge had ended, and is gone")
-			}
-			return nil
-		})
+		l.expectSpared(member, draft.Text, post)
 	})
 }
 

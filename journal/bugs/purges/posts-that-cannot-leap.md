@@ -28,7 +28,7 @@ One bit cannot say which purges came first. So only a post that has met a leap o
 **Cost.** 0 bytes.
 
 **What is left.** A hostile peer that has the lost cutoff can apply it (`TestKnownBugAHostileHolderAppliesALostPurgeToAnExemptPost`). After a second loss of one shard, a purge from between the two has an epoch from which nothing is exempt.
-A hidden purge still deletes a post that was confirmed under the flag (`TestKnownBugAHiddenPurgeDeletesAnImportThatWasConfirmedUnderTheFlag`), and an app's whose peer could not read of the loss as it prepared that.
+A post that is confirmed under the flag is now [exempt as of a time](hidden-purge-deletes-a-confirmed-post.md). A hidden purge still deletes an app's, and one whose peer could not read of the loss as it prepared that.
 An app saves no leap. So once the loss is found, its purges have low epochs again, and only their peer's sweep deletes its exempt posts (`TestKnownBugHoldersLeaveAnAppsExemptPostOnceTheLossIsFound`). Such a purge is not `saved` until then.
 
 **Tests.** `TestALostPurgeThatReturnsSparesAnImportWhoseWordsWereLostToo`, `…SparesAnAppsImport`, `TestAFarDevicesFirstDatedPostAfterALossIsNeitherHeldNorLost`, `TestHoldersApplyToAnExemptPostOnlyThePurgesAfterALeap`.

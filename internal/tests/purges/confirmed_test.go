@@ -1,0 +1,52 @@
+package purges_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/client/account"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+)
+
+// confirmInACut has a phone confirm two posts while a cut hides their author's holders, and the laptop with those.
+// One is backdated, and the other has waited offline.
+func confirmInACut(w *World, phone *Peer, before func(laptop *Peer)) (posts []api.Receipt) {
+	members := slices.Clone(w.Peers[:len(w.Peers)-1])
+	laptop := w.LaptopOf(phone)
+	sortFromHomeOf(keyOf(w, phone), members)
+	time.Sleep(time.Minute)
+	Offline(phone, true)
+	posts = append(posts, w.Pend(phone, api.Draft{Text: "picnic"}),
+		w.Pend(phone, api.Draft{Text: "picnic, backdated", Time: time.Now().Add(-time.Hour)}))
+	time.Sleep(Due)
+	before(laptop)
+	heal := w.Part(append([]*Peer{laptop}, members[:cutoffHolders]...), append(members[cutoffHolders:], phone))
+	Offline(phone, false)
+	time.Sleep(2 * time.Minute)
+	for _, post := range posts {
+		if receipt := Must(phone.Receipt(w.Ctx, post.ID)); receipt.Held != api.ByFlag {
+			w.T.Fatalf("during the cut a post is %+v", receipt)
+		}
+		Must(phone.Confirm(w.Ctx, post.ID))
+	}
+	w.Drain(phone)
+	w.Kill(phone)
+	heal()
+	time.Sleep(2 * time.Minute)
+	return posts
+}
+
+// The second purge is an app's, so that its peer can leave it to the holders.
+func TestHoldersApplyToAConfirmedPostALaterPurgeAndNoHiddenOne(t *testing.T) {
+	InWorld(t, 16, 100, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		Must(phone.CreateIdentity(w.Ctx, api.DefaultIdentity, account.SecretOf(AppSecret)))
+		posts := confirmInACut(w, phone, func(laptop *Peer) { w.Purge(laptop, api.Purge{All: true}) })
+		w.ExpectShown("picnic", posts...)
+		if leavePurgeToHolders(w, w.Phone(), "picnic") {
+			t.Error("a post has outlived a later purge")
+		}
+	})
+}

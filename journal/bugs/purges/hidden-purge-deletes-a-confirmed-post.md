@@ -1,0 +1,26 @@
+# A hidden purge deleted a post that had been confirmed under the flag
+
+Fixed where the peer holds the identity's secret.
+
+**Found by** our own tests of [exempt posts](posts-that-cannot-leap.md), where it was left open.
+
+**How it showed.** An author purged, and her shard's holders were then lost or cut off. A backdated or offline post on another device was held as `flag`. She confirmed it, and it was `saved`. When the holders returned, they deleted it for good.
+
+**Cause.** The post had epoch 0 and an earlier date than the purge. It had once been signed as exempt, but that was taken back: with no leap, every later purge has a low epoch too, and holders spared the post from those as well.
+
+**Fix.** The post is exempt again. Before it goes out, its device saves a note among the recalls, with the post's order, three bytes of its hash and the network's time. A holder that has the post, the note and a purge applies the purge if its date is over 2 s after the note's.
+A holder that lacks the note spares the post, so the order in which a returner copies the three cannot lose it. Whichever comes last brings the tombstone.
+
+| Option | Verdict |
+|---|---|
+| Take a leap, as after a loss | A flag is common. Every other pending backdated post of the author would be held as `purge`, and her drafts would get new ids. |
+| A leap that covers no date, only to raise later purges' epochs | It works once. A second flag could hide a purge of the raised epoch, from which nothing is exempt. |
+| One dated note for each author | A returner with an old note and the purge may copy the post before the new note, and delete it. |
+| The time in the post | Released modules refuse a new field. |
+| **A dated note for each post** | Chosen. |
+
+**Cost.** One more admission and write, of a record without text, for each post that is confirmed under a flag. It takes no slot. A purge with an `until` of the author's own that lies before the note leaves such a post to its sweep, and so does one within 3 s of the note.
+
+**Left.** An app's peer can sign neither the mark nor the note (`TestKnownBugAHiddenPurgeDeletesAnAppsPostThatWasConfirmedUnderTheFlag`). A post that had partly gone out before it was held cannot be signed anew, since replicas keep the first of two with one sum.
+
+**Tests.** `TestAHiddenPurgeSparesAnImportThatWasConfirmedUnderTheFlag`, `TestHoldersApplyToAConfirmedPostALaterPurgeAndNoHiddenOne` and `TestANoteLimitsAnExemptionToThePurgesThatMayHaveComeFirst`. On 16 processes, the post outlived the return of the purge, and went with the next.
