@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/overlay"
+	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/net/transport"
@@ -109,6 +111,32 @@ func TestTheMigrationWaitsForNoLoans(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheMigrationLeavesNoCopyThatADeleteMisses(t *testing.T) {
+	simulate(t, apart, func(w *world) {
+		w.barVisits(func(anyCall) bool { return false })
+		posts := w.plantFirstRelease(3, 0)
+		w.start()
+		w.expectFlagUntilFound("obrien", len(posts), time.Minute)
+		time.Sleep(due)
+		for _, post := range posts {
+			must(w.writer.Delete(w.ctx, post.ID.String(), ""))
+		}
+		time.Sleep(90 * time.Second)
+		for i, d := range w.members {
+			w.check(d.store.View(func(tx store.Reader) error {
+				tx.Ascend(store.Postings, nil, nil, func(_, value []byte) bool {
+					hasText := bytes.Contains(value, []byte(posts[0].Text))
+					if hasText {
+						w.Errorf("member %d still has the text", i)
+					}
+					return !hasText
+				})
+				return nil
+			}))
+		}
+	})
 }
 
 func TestADeleteWinsOverAVisitToItsLateTermAtAnyMoment(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/metakey"
 	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/proto/reconcile"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -139,6 +140,7 @@ func (r *Replica) bringToLateTerms(ctx context.Context, keys []shard.Key) (done 
 	for batch := range slices.Chunk(copies, checkedAtOnce) {
 		r.findDeletes(ctx, batch) // a child may have one that its home lacks
 	}
+	defer r.dropShown(r.unstored(copies))
 	if len(all) == 0 || r.refile(copies) != nil {
 		return done
 	}
@@ -149,6 +151,28 @@ func (r *Replica) bringToLateTerms(ctx context.Context, keys []shard.Key) (done 
 		}
 	}
 	return done
+}
+
+// unstored returns those of some entries under whose keys this peer has nothing.
+func (r *Replica) unstored(entries []shard.Entry) (items []reconcile.Item) {
+	for i := range entries {
+		key, value := entries[i].Encode()
+		if stored, err := r.stored(key); err == nil && stored == nil {
+			items = append(items, reconcile.Item{Key: reconcile.Key(key), Sum: value.Sum()})
+		}
+	}
+	return items
+}
+
+// dropShown drops the copies that were filed only to be shown. No delete reaches those of shards that others hold.
+func (r *Replica) dropShown(copies []reconcile.Item) {
+	for batch := range slices.Chunk(copies, dropBatch) {
+		held := r.table.Load().spansWhere((*stretch).held)
+		_ = r.drop(slices.DeleteFunc(batch, func(item reconcile.Item) bool { // or else the sweeper does
+			at, _ := shard.SplitKey(item.Key[:])
+			return held.overlaps(span{Lo: at, Hi: at})
+		}))
+	}
 }
 
 // showUntilTaken visits the replicas of some homes for a while, and returns those where they still lack something.
