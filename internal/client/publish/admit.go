@@ -248,7 +248,7 @@ func (j *job) ask(record *posting.Record, period uint64, claim *posting.Record) 
 	if flagged {
 		r.err = errAgain
 	}
-	if decided {
+	if decided && !j.record.IsEdit() { // which is flagged by what its terms show
 		j.flagged.Store(flagged)
 	}
 	return r

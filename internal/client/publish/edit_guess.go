@@ -179,9 +179,9 @@ func (j *job) holdIfContested(r report) report {
 	}
 	versions := r.met
 	if r.admission != nil {
-		found, isNews, told := j.networksVersion()
-		if !told {
-			return report{err: errAgain}
+		found, isNews, err := j.networksVersion()
+		if err != nil {
+			return report{err: err}
 		}
 		if found == nil && j.mayBeOutdated() {
 			return j.holdIfVanished(r)

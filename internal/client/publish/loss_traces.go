@@ -3,6 +3,8 @@ package publish
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -16,6 +18,9 @@ import (
 
 var errTraceUnknown = api.Errorf(api.ErrUnavailable,
 	"too few replicas answer to tell whether the post was published before a loss; try again")
+
+// errOutOfReach says that only holders which may yet return can tell whether an edit's post was deleted.
+var errOutOfReach = fmt.Errorf("no shard in reach has the post: %w", errAgain)
 
 // sureTraceOf is traceOf for a post that may be new. A saved one has left a trace at every term, so one that is whole
 // can tell. If all have a loss, there is no trace, and yet isNew is false.
@@ -53,7 +58,7 @@ func (j *job) withTrace(r report) report {
 	}
 	trace, _, err := j.sureTraceOf(j.ctx, post)
 	switch {
-	case err != nil:
+	case err != nil && (!post.IsEdit() || !j.caution.Load().Insists):
 		return report{err: errAgain}
 	case trace == nil || !trace.Supersedes(post) || post.IsEdit() && !trace.IsDelete(): // holdIfContested has those
 		j.traced = true
@@ -69,16 +74,24 @@ func (j *job) mayBeOutdated() bool {
 
 // networksVersion asks the terms if the author's shard may have lost the post. isNews says that they show a write which
 // the job does not know. Even an early one counts: it has terms of its own, under which alone a delete may lie.
-func (j *job) networksVersion() (found *posting.Record, isNews, told bool) {
+func (j *job) networksVersion() (found *posting.Record, isNews bool, err error) {
 	found, completeness := j.Locate(j.ctx, shard.Author(j.record.Author, shard.Posts), j.record.ID)
-	if completeness.IsWhole() || !completeness.IsAnswered() || found != nil && found.Supersedes(j.record) {
-		return found, false, found != nil || completeness.IsWhole()
+	switch {
+	case found == nil && !completeness.IsAnswered():
+		return nil, false, errAgain
+	case completeness.IsWhole() || !completeness.IsAnswered() || found != nil && found.Supersedes(j.record):
+		return found, false, nil
 	}
 	known := posting.Merge(found, j.beforeOwnEdits(j.newestFormer(nil)))
-	trace, told := j.traceOf(j.ctx, known)
+	trace, err := j.traceOf(j.ctx, known)
 	isNews = trace != nil && trace.Supersedes(known) && !j.displaces(trace.Raw)
-	isHidden := isNews && trace.IsRetraction()
-	return posting.Merge(found, trace), isNews, told && (!isHidden || !completeness.Waits())
+	switch {
+	case isNews && trace.IsRetraction() && completeness.Waits():
+		err = errAgain
+	case errors.Is(err, errOutOfReach) && j.caution.Load().Insists:
+		err = nil
+	}
+	return posting.Merge(found, trace), isNews, err
 }
 
 // holdIfVanished is for an edit whose post its author's shard lacks. If its words do too, a delete may be lost with it.
@@ -94,7 +107,7 @@ func (j *job) holdIfVanished(r report) report {
 	if trace, _, err := j.sureTraceOf(j.ctx, j.beforeOwnEdits(j.newestFormer(nil))); trace != nil {
 		return r
 	} else if err != nil || completeness.Waits() {
-		return report{err: errAgain}
+		return report{err: errOutOfReach}
 	}
 	strays, err := j.seek(j.ctx, wire.Seek{Author: author, Low: id, High: id})
 	strays = slices.DeleteFunc(strays, (*posting.Record).IsRetraction)
@@ -102,6 +115,14 @@ func (j *job) holdIfVanished(r report) report {
 		err = j.changeCaution(func(c caution) caution { c.Lost = true; return c })
 	}
 	return report{err: cmp.Or(err, errAgain), met: strays}
+}
+
+// withFlag lists an edit as held for as long as its post is out of reach, so that its member can send it all the same.
+func (j *job) withFlag(r report) report {
+	if j.record.IsEdit() {
+		j.flagged.Store(errors.Is(r.err, errOutOfReach))
+	}
+	return r
 }
 
 // beforeOwnEdits returns the version from which this device's pending edits lead to one. They have left no trace yet.

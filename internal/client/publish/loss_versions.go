@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -17,20 +18,23 @@ import (
 // no other version, counts only once the terms have been heard.
 
 // traceOf returns what a post's terms hold under its id, or nil. A later version leaves its trace at every one.
-// told is false if a term that could tell has not answered. One with a gap of its own is not waited for.
-func (p *Publisher) traceOf(ctx context.Context, post *posting.Record) (trace *posting.Record, told bool) {
+// It fails with errAgain if a term that could tell has not answered, and else with errOutOfReach if one is flagged.
+// One with a loss of its own is not waited for.
+func (p *Publisher) traceOf(ctx context.Context, post *posting.Record) (trace *posting.Record, err error) {
 	if post == nil || post.Kind != posting.Post {
-		return nil, true
+		return nil, nil
 	}
-	told = true
 	for _, term := range shard.TermsOf(post)[1:] {
-		found, completeness := p.Locate(ctx, term.Shard, post.ID)
-		if found != nil && (!completeness.Waits() || found.Sum != post.Sum) {
-			return found, true
+		switch found, completeness := p.Locate(ctx, term.Shard, post.ID); {
+		case found != nil && (!completeness.Waits() || found.Sum != post.Sum):
+			return found, nil
+		case !completeness.IsAnswered():
+			err = errAgain
+		case completeness.Waits():
+			err = cmp.Or(err, errOutOfReach)
 		}
-		told = told && (!completeness.Waits() || completeness.Gap().Kind != wire.NoGap)
 	}
-	return nil, told
+	return nil, err
 }
 
 // strayVersions returns the versions of a record that lie anywhere, unless a term shows that known is the newest.
@@ -78,12 +82,12 @@ func (j *job) withStrays(r report) report {
 func (j *job) isOutdated(shown []*posting.Record) (is, told bool) {
 	formers, told := append(postsIn(j.Former), shown...), true
 	for _, known := range formers { // the newest may never have left this device
-		trace, sure := j.traceOf(j.ctx, known)
+		trace, err := j.traceOf(j.ctx, known)
 		isKnown := func(former *posting.Record) bool { return former.Revision == trace.Revision }
 		if trace != nil && !trace.IsDelete() && trace.Supersedes(known) && !slices.ContainsFunc(formers, isKnown) {
 			return true, true
 		}
-		told = told && sure
+		told = told && err == nil
 	}
 	return false, told
 }
