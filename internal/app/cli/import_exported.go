@@ -20,6 +20,9 @@ type exportedRows struct {
 	editedAtSource map[int64][]api.Post
 	// named are the ids of their author's own posts that rows name.
 	named map[string]bool
+	joins joins
+	// repeated are the rows that another export in the file has under another id.
+	repeated map[archive.Fingerprint]bool
 }
 
 // idOf returns the zero ID for a line that has none.
@@ -46,7 +49,9 @@ func (rows *exportedRows) add(row archive.Record) {
 		rows.editedAtSource[minuteOf(row.Time)] = append(rows.editedAtSource[minuteOf(row.Time)], markAndTimes(row))
 	}
 	post := asPost(row)
-	rows.families[familyOf(post)] = append(rows.families[familyOf(post)], memberOf(post))
+	family := familyOf(post)
+	rows.families[family] = append(rows.families[family], memberOf(post))
+	rows.joins.add(family, row)
 }
 
 // accountFor reports whether a post has the lineage or the text of a row of its family.
@@ -59,6 +64,9 @@ func (rows *exportedRows) accountFor(post api.Post) bool {
 
 // planNative keeps a post that is there already out of the import, or taking that back would delete the original.
 func (s *survey) planNative(row archive.Record, there []api.Post) plan {
+	if s.exported.repeated[row.Fingerprint()] {
+		return plan{leftOut: archive.Repeated}
+	}
 	copies := slices.DeleteFunc(slices.Clone(there), func(other api.Post) bool {
 		isEqual := other.Text == row.Text && other.Edited.IsZero() && row.Native.Edited.IsZero()
 		return !s.restores || !isEqual || familyOf(other) != familyOf(asPost(row))

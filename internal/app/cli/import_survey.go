@@ -74,6 +74,7 @@ func (f importFlags) survey(ctx context.Context, path string, notes io.Writer) (
 		selection.Add(record)
 		return ctx.Err()
 	})
+	s.exported.settleJoins()
 	s.chosen = selection.Settle(s.leftOut)
 	s.posts = len(s.chosen)
 	maps.DeleteFunc(s.follows, func(row archive.Fingerprint, _ bool) bool { _, chosen := s.chosen[row]; return !chosen })

@@ -8,6 +8,6 @@
 
 **Cost.** Two equal posts within a millisecond become one if each is in another file alone. The second line is listed as already there.
 
-**Left.** One file that joins both exports still makes two. Nothing in it tells them from two equal posts.
+**Left.** One file that joins both exports was [fixed later](joined-exports-double-restored-posts.md).
 
 **Test.** `TestExportsFromAroundARestoreMakeEachPostOnce`.

@@ -16,6 +16,6 @@ Fixed for the replies that are imported with their parents.
 
 **Left.** A reply that stays on the network, as another person's does, still names the old id: `TestKnownBugAReplyThatStaysLosesItsRestoredParent`. Only its author can sign it. The parent could name its former id, and threads follow that. But a delete would then no longer part a post from its replies, and every reader of `reply:` would need the rule. Nor are the threads of an earlier import mended: that would delete posts which others may have answered.
 
-One file that joins both exports still doubles posts. Where the exports meet, the dates mostly stop falling, which could tell them apart. But a sorted file has no such place, and a reversed one has it at every line, where that guess would drop posts. `TestKnownBugAFileThatJoinsExportsFromAroundARestoreDoublesPosts` shows it.
+One file that joins both exports still doubles posts. Where the exports meet, the dates mostly stop falling, which could tell them apart. But a sorted file has no such place, and a reversed one has it at every line, where that guess would drop posts. [A later fix](joined-exports-double-restored-posts.md) has found a way round that.
 
 **Tests.** `cli/import_replies_test.go`.

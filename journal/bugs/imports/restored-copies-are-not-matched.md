@@ -10,6 +10,6 @@
 
 **Cost.** A line is left out, and listed, if it is left over beside an edited post that the file lacks. With `unless_deleted`, the delete of another post of the same millisecond now counts.
 
-**Left.** Among several posts of a whole second or day, a restored and edited one is matched only if just one line is left over. Otherwise nothing says whose edit it is.
+**Left.** Among several posts of a whole second or day, a restored and edited one is matched only if just one line is left over. Otherwise nothing says whose edit it is, and to leave out every such line would drop a day's other posts (`TestKnownBugAnImportDoublesARestoredAndEditedPostAmongOthersOfItsSecond`).
 
 **Tests.** `cli/import_matching_test.go`. Its seeded test mixes posts, replies, edits, deletes, exports and imports on two keys. It failed on 3 of 10 seeds before, and on none of 60 after.
