@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -130,13 +131,60 @@ func TestAnInterruptedRestoreKeepsEqualPostsApart(t *testing.T) {
 	})
 }
 
+func linesOf(files ...string) (lines []string) {
+	for _, file := range files {
+		lines = slices.AppendSeq(lines, strings.Lines(string(world.Must(os.ReadFile(file)))))
+	}
+	return lines
+}
+
+func (m mover) joined(lines []string) string { return m.file("both.jsonl", strings.Join(lines, "")) }
+
+func TestAFileThatJoinsExportsFromAroundARestoreMakesEachPostOnce(t *testing.T) {
+	asMover(t, func(m mover) {
+		ids := m.thread()
+		m.edit(ids[2], "c who")
+		texts, before := []string{"a canoe", "b sold", "c who"}, m.export()
+		m.delete(ids...)
+		m.importing(importFlags{restore: true}, before)
+		after := m.export()
+		for i, lines := range [][]string{linesOf(before, after), linesOf(after, before), linesOf(after, before, after)} {
+			fresh, begun := m.as(fmt.Sprint("fresh", i)), m.as(fmt.Sprint("begun", i))
+			begun.importing(importFlags{}, before)
+			for _, to := range []mover{fresh, begun, m} {
+				for _, restore := range []bool{false, true} {
+					to.importing(importFlags{restore: restore}, m.joined(lines))
+					to.hasThread(texts...)
+				}
+			}
+		}
+	})
+}
+
+func TestEqualPostsOfOneExportStayApartInAFileThatIsJoinedOrReversed(t *testing.T) {
+	asMover(t, func(m mover) {
+		m.post("beans", someDay.Add(time.Hour))
+		m.post("ferry", someDay)
+		first := m.export()
+		m.post("ferry", someDay.Add(time.Microsecond))
+		second := m.export()
+		reversed := linesOf(second)
+		slices.Reverse(reversed)
+		for i, lines := range [][]string{linesOf(first, second), linesOf(second, first), reversed} {
+			moved := m.as(fmt.Sprint("key", i))
+			moved.importing(importFlags{}, m.joined(lines))
+			moved.has("beans", "ferry", "ferry")
+		}
+	})
+}
+
 // The file is that of an author who has made each post twice, a microsecond apart.
-func TestKnownBugAFileThatJoinsExportsFromAroundARestoreDoublesPosts(t *testing.T) {
+func TestKnownBugAFileThatJoinsExportsFromAroundARestoreDoublesPostsIfItIsSorted(t *testing.T) {
 	asMover(t, func(m mover) {
 		before, after := m.aroundARestore()
 		moved := m.as("other")
-		both := slices.Concat(world.Must(os.ReadFile(before)), world.Must(os.ReadFile(after)))
-		moved.importing(importFlags{}, m.file("both.jsonl", string(both)))
+		older, newer := linesOf(before), linesOf(after)
+		moved.importing(importFlags{}, m.joined([]string{newer[0], older[0], newer[1], older[1]}))
 		knownbug.Always(m.w.T, func() error {
 			if len(m.w.FindAll(m.peer, "ferry from:"+moved.key, 10)) > 1 {
 				return errors.New("the post is there twice")
@@ -157,6 +205,28 @@ func TestKnownBugAReplyThatStaysLosesItsRestoredParent(t *testing.T) {
 		knownbug.Always(m.w.T, func() error {
 			if len(m.w.FindAll(m.peer, "reply:"+m.has("canoe for sale")[0], 10)) == 0 {
 				return errors.New("the reply still names its parent's deleted id")
+			}
+			return nil
+		})
+	})
+}
+
+// Both rows are left over, and nothing says whose edit the post is.
+func TestKnownBugAnImportDoublesARestoredAndEditedPostAmongOthersOfItsSecond(t *testing.T) {
+	asMover(t, func(m mover) {
+		ids := []string{m.post("beans", someDay), m.post("ferry", someDay)}
+		before := m.export()
+		m.delete(ids...)
+		m.importing(importFlags{restore: true}, before)
+		for i, id := range m.has("beans", "ferry") {
+			m.edit(id, fmt.Sprint("tram ", i))
+		}
+		moved := m.as("other")
+		moved.importing(importFlags{}, m.export())
+		moved.importing(importFlags{}, before)
+		knownbug.Always(m.w.T, func() error {
+			if len(m.w.FindAll(m.peer, "ferry from:"+moved.key, 10)) > 0 {
+				return errors.New("the first text is there beside its edit")
 			}
 			return nil
 		})
