@@ -403,3 +403,7 @@ With `--for 10m` and seed 7502, a cut came 50 s after the network had begun to d
 ## Failing machines on five new seeds
 
 **Question.** Does `run machines` keep the promises on 2,000 peers, on five seeds? Each run takes over an hour and 8 GB, so they run side by side on machines of their own.
+
+## 100,000 peers, with the first reads after a silence printed
+
+**Question.** Three cures that were made on small networks have not ended the audit's flagged answers for "the". With seed 9741 again, and code that only prints, why do its holders and relays make no page?
