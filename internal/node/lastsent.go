@@ -58,14 +58,21 @@ func overwrite(path string, content []byte) error {
 func (n *Node) resumeLastSent() error {
 	inFile, _ := os.ReadFile(n.cfg.SentFile) // there may be none
 	return n.cfg.Store.View(func(tx store.Reader) error {
-		var last lastSent
-		for _, encoded := range [][]byte{inFile, tx.Get(store.Meta, []byte(metakey.LastSent))} {
-			var sent lastSent
-			if _, err := cbor.UnmarshalFirst(encoded, &sent); err == nil && sent.Until >= last.Until {
-				last = sent
-			}
-		}
-		n.client.Endpoint.CountAsSent(last.Slots, n.clock.Wall().Sub(time.UnixMicro(last.Until)))
+		now := n.clock.Wall()
+		last := latestCount(now, inFile, tx.Get(store.Meta, []byte(metakey.LastSent)))
+		n.client.Endpoint.CountAsSent(last.Slots, now.Sub(time.UnixMicro(last.Until)))
 		return nil
 	})
+}
+
+// latestCount returns the count that is dated nearest to now, since one may be from a clock that has been set since.
+func latestCount(now time.Time, counts ...[]byte) (last lastSent) {
+	distance := func(sent lastSent) time.Duration { return now.Sub(time.UnixMicro(sent.Until)).Abs() }
+	for _, encoded := range counts {
+		var sent lastSent
+		if _, err := cbor.UnmarshalFirst(encoded, &sent); err == nil && distance(sent) <= distance(last) {
+			last = sent
+		}
+	}
+	return last
 }

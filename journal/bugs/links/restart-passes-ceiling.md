@@ -26,3 +26,11 @@ A real client under a load of searches, killed after 5 s and started again at on
 **Left.** No datagram waits for the file, so a crash while the disk is stalled, or too full to make the file, loses the count as before.
 
 **Tests.** `TestWhatAPeerSentBeforeACrashCountsForTenSeconds`, and the crash in `TestTheCeilingSpansARestart`.
+
+## After a fast clock
+
+**Found by** a tester, by reading, and then on a real peer. It ran once with a clock an hour fast, and was stopped. With a right clock and a kill every second it then sent 1,141 kbit/s over 10 s.
+
+**Cause.** The stop's count was dated ahead, so it passed for later than every crash's.
+
+**Fix.** A start takes the count that is dated nearest to its own time. `TestACountByAFastClockHidesNoLaterOne`
