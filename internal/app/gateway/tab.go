@@ -11,8 +11,12 @@ import (
 	"github.com/murmur-search/murmur/internal/client/meter"
 )
 
-// streamsLeave is what a caller's live searches leave of its tokens, so that they do not lock it out.
-const streamsLeave = tokenBurst / 2
+const (
+	// streamsLeave is what a caller's live searches leave of its tokens, so that they do not lock it out.
+	streamsLeave = tokenBurst / 2
+	// leadBurst is the reads that the default upload can send at once. Only those with a lead may borrow for that.
+	leadBurst = 400
+)
 
 // allowance is what one caller may still do.
 type allowance struct {
@@ -22,7 +26,7 @@ type allowance struct {
 }
 
 func newAllowance() allowance {
-	return allowance{rate.NewLimiter(tokensPerSecond, tokenBurst), rate.NewLimiter(tokensPerSecond, tokenBurst)}
+	return allowance{rate.NewLimiter(tokensPerSecond, tokenBurst), rate.NewLimiter(tokensPerSecond, leadBurst)}
 }
 
 // tab is the meter.Payer of one request, for as long as any work that it has caused goes on.
