@@ -39,6 +39,8 @@ Every post was saved, the slowest in 42 s before and 34 s after. Most of the wai
 With only three flooders, a post whose shards had the flooded replicas took about 24 s, where it had mostly taken 3 to 12. Slow checks had throttled them by accident: a flood of plain claims took as long before the fix.
 After measuring that, we let new claims go unchecked while the share for admissions is short too, and did not measure it again.
 
+Without a flood we saw no cost. On five processes of which two were killed, 300 posts were saved in 19 s before and after, and so were 30 at 100 kbit/s in 19 to 20 s (two runs each).
+
 **A wrong turn.** One comparison gave 1 s before and 10 to 28 s after. Its flooders gave up after a second, so the old gate's first replica kept them from the others. With the lab's own patience the gap was gone.
 
 **Tests.** `TestTwoMembersOfAFloodedGateDoNotLiftTheRate` has five floods, of which four failed before. `TestAFloodedGateWithTwoSilentReplicasAdmitsAPost` holds the price.
