@@ -344,7 +344,7 @@ func (a *Account) beforeCancel(pendingID string) error {
 				return nil
 			})
 		case write.Kind == api.DeleteWrite && write.Text == "":
-			return errors.Join(a.countUnmutesAgain(owner), a.cancelRemovals(a.ctx, write, writes))
+			return a.countUnmutesAgain(owner)
 		}
 	}
 	return err

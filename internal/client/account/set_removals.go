@@ -92,15 +92,40 @@ func (a *Account) applyRemoval(ctx context.Context, name setName, removal keyset
 	return nil
 }
 
-// cancelRemovals comes before the cancel of a delete, since the removal that has followed it would do its work.
-func (a *Account) cancelRemovals(ctx context.Context, cancelled api.PendingWrite, writes []api.PendingWrite) error {
+// removalsBehind returns the pending removals that would do the work of a pending delete, if that is of a set record.
+func (a *Account) removalsBehind(pendingID string) (ids []string, err error) {
+	id, _ := posting.ParseID(pendingID) // or it names no delete
+	deleted, unknown := posting.Parse(a.publisher.Undelivered(id))
+	if unknown != nil || !deleted.IsSetRecord() {
+		return nil, nil
+	}
+	name := setName{deleted.Author, posting.SetOf(deleted.Text, deleted.Labels)}
+	removals, _ := a.removalsOf(name) // without the secret it names no key
+	writes, err := a.publisher.Pending()
 	for _, w := range writes {
-		isRemoval := w.Kind == api.PostWrite && posting.RemovesFrom(w.Text, w.Labels) != ""
-		if isRemoval && w.Key == cancelled.Key && !w.Since.Before(cancelled.Since) {
-			if _, err := a.publisher.Cancel(ctx, w.ID); err != nil {
-				return err
-			}
+		isRemoval := w.Kind == api.PostWrite && posting.RemovesFrom(w.Text, w.Labels) == name.label
+		named := removals.Named(keyset.Record{Labels: w.Labels}, a.setRecord(deleted).Keys())
+		if isRemoval && len(named) > 0 && w.Time.After(id.Time()) {
+			ids = append(ids, w.ID)
 		}
 	}
-	return nil
+	return ids, err
+}
+
+// cancelWrite also cancels those, once it is sure that the delete is cancelled.
+func (a *Account) cancelWrite(ctx context.Context, pendingID string) (api.State, error) {
+	removals, err := a.removalsBehind(pendingID)
+	if err != nil {
+		return "", err
+	}
+	state, err := a.publisher.Cancel(ctx, pendingID)
+	if err != nil {
+		return "", err
+	}
+	for _, id := range removals {
+		if _, err := a.publisher.Cancel(a.ctx, id); err != nil && !errors.Is(err, publish.ErrNotPending) {
+			return "", err
+		}
+	}
+	return state, nil
 }

@@ -123,7 +123,7 @@ func (a *Account) cancel(ctx context.Context, id string) (api.State, error) {
 	if err := a.beforeCancel(id); err != nil {
 		return "", err
 	}
-	return a.publisher.Cancel(ctx, id)
+	return a.cancelWrite(ctx, id)
 }
 
 func (a *Account) confirm(ctx context.Context, id string) (api.State, error) {

@@ -130,6 +130,42 @@ func TestCancellingAnUnfollowsDeleteKeepsTheFollow(t *testing.T) {
 	})
 }
 
+func TestCancellingAnotherDeleteLeavesAPendingUnfollow(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		cutOff := cutOffAtTheGate(w)
+		pend := func(device *Peer, key string, followed bool) {
+			Offline(device, false)
+			cutOff.Store(device)
+			Must(device.SetFollowed(w.Ctx, "", key, followed))
+			cutOff.Store(nil)
+			time.Sleep(Due)
+		}
+		for _, isOfAPost := range []bool{true, false} {
+			phone := w.Phone()
+			laptop := w.LaptopOf(phone)
+			Must(laptop.SetFollowed(w.Ctx, "", pest(1), true))
+			pend(phone, pest(0), true)
+			if isOfAPost { // which the laptop has not seen, and so lists without a text
+				Offline(laptop, true)
+				Must(laptop.Delete(w.Ctx, w.Pend(phone, api.Draft{Text: "picnic"}).ID, ""))
+			} else {
+				pend(laptop, pest(1), false)
+			}
+			deletion := Must(laptop.Pending(w.Ctx))[0]
+			pend(laptop, pest(0), false)
+			if deletion.Kind != api.DeleteWrite {
+				t.Fatalf("first is %+v", deletion)
+			}
+			Must(laptop.Cancel(w.Ctx, deletion.ID))
+			for _, device := range []*Peer{laptop, phone} {
+				Offline(device, false)
+				w.Drain(device)
+			}
+			expectFollowed(w, phone, pest(1))
+		}
+	})
+}
+
 func TestAnUnfollowEndsAnEarlierFollowThoughItsPeerRestarts(t *testing.T) {
 	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
 		cutOff, phone := cutOffAtTheGate(w), w.Phone()
