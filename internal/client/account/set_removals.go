@@ -79,17 +79,20 @@ func (a *Account) takeOff(ctx context.Context, name setName, record keyset.Recor
 	return err
 }
 
-// applyRemoval takes off what other devices posted too late for a saved removal's change to see.
-func (a *Account) applyRemoval(ctx context.Context, name setName, removal keyset.Record, set keyset.Set) error {
+// applyRemoval takes off what other devices posted too late for a saved removal's change to see. It is done only if
+// it finds nothing, since another device may be unpacking the same pack for another key.
+func (a *Account) applyRemoval(ctx context.Context, name setName, removal keyset.Record, set keyset.Set) (done bool) {
 	removals, _ := a.removalsOf(name) // without the secret it names no key
+	done = true
 	for _, record := range set {
 		if keys := removals.Ended(record, removal); len(keys) > 0 {
-			if err := a.takeOff(ctx, name, record, keys); err != nil {
-				return err
+			others, err := a.removedKeys(ctx, name, record)
+			if done = false; err != nil || a.takeOff(ctx, name, record, append(keys, others...)) != nil {
+				break
 			}
 		}
 	}
-	return nil
+	return done
 }
 
 // removalsBehind returns the pending removals that would do the work of a pending delete, if that is of a set record.

@@ -92,7 +92,7 @@ func (a *Account) clearUpAfter(post *posting.Record) {
 		for _, id := range set.Void() {
 			_, _ = a.Delete(a.ctx, id, name.owner.String()) // or the next change does
 		}
-		if receipt.State != api.Saved || err == nil && a.applyRemoval(a.ctx, name, a.setRecord(post), set) == nil {
+		if receipt.State != api.Saved || err == nil && a.applyRemoval(a.ctx, name, a.setRecord(post), set) {
 			return
 		}
 	}

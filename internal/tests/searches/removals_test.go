@@ -94,6 +94,36 @@ func TestAPendingPackLosesOnlyTheKeyThatHasBeenUnmuted(t *testing.T) {
 	})
 }
 
+// Each device unpacks the pack, and so posts an entry for the key that the other removes.
+func TestTwoPendingUnmutesBothEndAPackThatHasArrivedMeanwhile(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		cutOff, phone := cutOffAtTheGate(w), w.Phone()
+		others := []*Peer{w.LaptopOf(phone), w.LaptopOf(phone)}
+		publishAs(w, phone, true, keyset.PackSize)
+		mutePests(w, phone, keyset.PackSize)
+		cutOff.Store(phone)
+		Must(phone.PublishMutes(w.Ctx, "", true))
+		time.Sleep(time.Minute)
+		for i, device := range others {
+			cutOff.Store(device)
+			if state := publishAs(w, device, false, i); state != api.Pending {
+				t.Fatalf("the unmute is %s", state)
+			}
+		}
+		cutOff.Store(nil)
+		Offline(phone, false)
+		w.Drain(phone)
+		for _, device := range others {
+			w.RestartOffline(device, 0)
+		}
+		for _, device := range others {
+			Offline(device, false)
+		}
+		time.Sleep(2 * time.Minute)
+		expectPublic(w, phone, pests(2, keyset.PackSize+1)...)
+	})
+}
+
 func TestTheRateRefusesNoUnfollow(t *testing.T) {
 	InWorld(t, 6, 2, func(t *testing.T, w *World) {
 		phone := w.Phone()

@@ -10,4 +10,4 @@
 
 **Cost.** None. A removal that names other unmuted keys too still goes as a whole, and the next publishing makes it again.
 
-**Test.** `TestCancellingAnotherDeleteLeavesAPendingUnfollow`, with a post's delete and with another key's.
+**Test.** `TestCancellingAnotherDeleteLeavesAPendingUnfollow`, with a post's delete and with another key's. The tester's script passes.
