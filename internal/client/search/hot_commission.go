@@ -2,6 +2,7 @@ package search
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/base/peerid"
@@ -76,7 +77,11 @@ func (r *Reader) Verified(
 
 // readOwnCopy takes this peer's page of the home in place of a quorum's, if it is sure. A vote is one of several.
 func (p *progress) readOwnCopy(ctx context.Context) {
-	home := p.sources[0]
+	i := slices.IndexFunc(p.sources, func(s *source) bool { return s.shard == p.home })
+	if i < 0 { // only lanes are asked for proofs
+		return
+	}
+	home := p.sources[i]
 	g := newGather(p.planRead(p.Link(), home, p.low, false), p.pool)
 	g.Now = time.Now()
 	self := quorum.Target{Peer: peerid.Peer{ID: p.Endpoint.ID()}, Records: true}

@@ -120,15 +120,18 @@ func (p *progress) joinsWave(ctx context.Context, src *source) bool {
 	if src.shard.LaneBits > 0 { // those of earlier releases took turns, so the newest few mostly hold the page
 		return p.running < fewLanes || p.lanesRead >= fewLanes
 	}
+	if _, wasRead := p.markingReads[src.shard]; wasRead && !src.again { // proofs are needed from all that have marked
+		return true
+	}
 	// A lane's second page waits for the others' first, which mostly make it needless.
 	isFellow := func(s *source) bool { return s.reading && s.again == src.again && s.shard.Range == src.shard.Range }
 	return src.expected || src.first && !p.relaying || src.shard.IsLane() && slices.ContainsFunc(p.sources, isFellow)
 }
 
-// mayRead takes a read from a relay's ration. Costly lanes count a quarter, or no vote could cover a wide term that has
-// fallen silent.
+// mayRead takes a read from a relay's ration. Costly lanes and their proofs count a quarter, or no vote could cover
+// a wide term that has fallen silent.
 func (p *progress) mayRead(src *source) bool {
-	return p.ration == nil || p.relaying && src.isCostly() && src.shard.Lane%fewLanes != 0 || p.ration()
+	return p.ration == nil || p.relaying && (src.isCostly() || p.proofs) && src.shard.Lane%fewLanes != 0 || p.ration()
 }
 
 // likelyShare is an even share of a page and two standard deviations.

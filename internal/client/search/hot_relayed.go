@@ -119,7 +119,9 @@ func (g *gather) fromRelay() (got gathered, ok bool) {
 		got.confirmed, got.doubtful, got.gap = page.Matches, verdict == unchecked, g.plausible(page.Gap)
 		if len(page.Ballot.Votes) > 0 {
 			voted := wire.Page{Listed: hot.RefsTo(page.Matches), Floor: page.Floor, Unmarked: wire.Orders{End: math.MaxUint64}}
-			got.unmarked = []unmarkedPage{g.unmarked(&voted)}
+			if got.unmarked = []unmarkedPage{g.unmarked(&voted)}; !page.Bare {
+				got.voted = page.Matches
+			}
 		}
 		return got, true
 	}

@@ -25,11 +25,12 @@ type support struct {
 
 // testimony has the posts that a quorum of some shard lists, and those that one of its pages lists at most.
 // Another shard may speak for those that are referred, but not for the lone.
-// Those that are confirmed have an honest holder's word.
-type testimony struct{ confirmed, listed, referred, lone []*posting.Record }
+// Those that are confirmed have an honest holder's word. For the voted, it has fetched the proofs of all shards.
+type testimony struct{ confirmed, voted, listed, referred, lone []*posting.Record }
 
 func (t *testimony) hear(more testimony) {
 	t.confirmed = append(t.confirmed, more.confirmed...)
+	t.voted = append(t.voted, more.voted...)
 	t.listed = append(t.listed, more.listed...)
 	t.referred = append(t.referred, more.referred...)
 	t.lone = append(t.lone, more.lone...)

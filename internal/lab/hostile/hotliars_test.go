@@ -154,7 +154,7 @@ func TestOneRelayPutsNoDeletedPostInAFlaggedAnswer(t *testing.T) {
 	})
 }
 
-// The holders cannot vote, so the roots pass on the longest page that any has sent, and every honest relay has the liar's.
+// The holders cannot vote, so the roots pass on the longest page of any, and every honest relay has the liar's.
 func TestRelaysPassOnNoDeletedPostOfOneHolder(t *testing.T) {
 	simulate(t, relayNetwork, func(w *world) {
 		crowd, holders := w.addCrowd(crowdSize), w.holdersOf(wordShard())

@@ -117,3 +117,48 @@ func TestFirstPagesLackNothingBesideManyQueriesOfSilentLanes(t *testing.T) {
 		w.check(w.lackOfFirstPages(first, saved))
 	})
 }
+
+// No relay serves a query with dates, so each asks the home for the way. The holders' votes are in debt by then.
+func TestAHomeThatVotesOnSilentLanesStillAnswersQueriesWithDates(t *testing.T) {
+	simulate(t, 4*relayNetwork, func(w *world) {
+		others, first := w.addCrowd(150), w.addCrowd(4*firstReaders)
+		w.rules.SmallShards, w.rules.Wide = false, true // before any post is signed
+		old := w.plantInOldChild()
+		saved := w.startSilentWord()
+
+		var lacking atomic.Int64
+		var searches sync.WaitGroup
+		searches.Go(func() {
+			paced(len(others), 10*time.Millisecond, func(i int) {
+				found, partial := w.pages(others[i], queryOfMoment(old.ID), 1)
+				if !slices.Contains(found, old.ID.String()) {
+					if lacking.Add(1); !partial {
+						w.Error("an answer lacks the post, and is not flagged")
+					}
+				}
+			})
+		})
+		err := w.lackOfFirstPages(first, saved)
+		searches.Wait()
+		w.check(err)
+		if lacking.Load() > 0 {
+			w.Errorf("%d of %d answers lack a saved post", lacking.Load(), len(others))
+		}
+	})
+}
+
+// queryOfMoment asks for the word in the millisecond from a post's date.
+func queryOfMoment(id posting.ID) string {
+	at := id.Time().UTC()
+	return word + " since:" + at.Format(time.RFC3339Nano) + " until:" + at.Add(time.Millisecond).Format(time.RFC3339Nano)
+}
+
+// plantInOldChild returns a post of yesterday, whose dates the home has handed over.
+func (w *world) plantInOldChild() *posting.Record {
+	old := must(w.signerOf(w.writer).Post(time.Now().Add(-24*time.Hour), word))
+	handover := shard.Handover{Range: shard.RangeAt(old.ID.Order(), shard.EpochDepth)}
+	child := wordShard().Child(handover, old.ID.Order())
+	w.plant(w.holdersOf(wordShard()), shard.Entry{Shard: wordShard(), Handover: handover})
+	w.plant(w.holdersOf(child), shard.Entry{Shard: child, Record: old})
+	return old
+}

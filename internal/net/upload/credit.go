@@ -55,10 +55,15 @@ func (c *credit) weigh() {
 	}
 }
 
-func (c *credit) advance(now time.Duration) {
+// advance lets the budget flow. If readers come first, no debt is repaid until their share is full.
+func (c *credit) advance(now time.Duration, readersFirst bool) {
 	inflow := max(now-c.at, 0).Seconds() * c.bytesPerSecond
 	c.at = max(now, c.at)
-	repaid := min(c.borrowed, repaidShare*inflow)
+	repaying := inflow
+	if readersFirst {
+		repaying = max(inflow-c.spent[Pages]/c.rate(Pages)*c.bytesPerSecond, 0)
+	}
+	repaid := min(c.borrowed, repaidShare*repaying)
 	c.borrowed, inflow = c.borrowed-repaid, inflow-repaid
 	for inflow > 0 {
 		hungry, first := 0.0, -1

@@ -295,6 +295,30 @@ func TestASearchBorrowsBesideABacklogButNotBesideReaders(t *testing.T) {
 	}
 }
 
+func TestReadersPayForASearchOnlyOnceTheCeilingIsNear(t *testing.T) {
+	p := newPeer()
+	for range 200 {
+		p.call("read", Asking, 1000)
+	}
+	for second := range 20 {
+		clear(p.sent)
+		for range 100 {
+			for i := range uint64(4) {
+				p.answer("page", Work{Share: Pages, Sender: uint64(p.now) + i, Bytes: 400})
+			}
+			if p.pass(10 * time.Millisecond); p.ceiling.wait(p.now, Pages) > 0 {
+				t.Fatalf("it has reached the ceiling in second %d", second)
+			}
+		}
+		if second == 0 && p.sent["page"] < testRate {
+			t.Errorf("readers had %d bytes in the search's second", p.sent["page"])
+		}
+	}
+	if debt := p.Debt(p.now); debt > 0 {
+		t.Errorf("a debt of %v is left", debt)
+	}
+}
+
 func TestAPeerThatSearchesWithoutEndIsNeverSilent(t *testing.T) {
 	p := newPeer()
 	for second := range 40 {

@@ -78,8 +78,19 @@ func (f *feed) makesPage() bool {
 		return true // a poll costs as much upload as a read
 	}
 	last, lanes, inner := f.newest(), f.expectedLanes(), f.top == f.innerTop
-	if inner && len(lanes) > 0 && !last.isProven(f.Verifier.Now()) && !f.heat.isRecent(subject{home: f.home.Home}) {
-		f.rouseHolders()
+	signed := make(chan bool, 1)
+	poll := func() {
+		page := f.pollHolders(last, len(lanes) > 0)
+		if page.IsSigned() || len(page.Matches) > 0 {
+			f.offer(page, f.Verifier.Now())
+		}
+		signed <- page.IsSigned()
+	}
+	// If no writer has been seen, its own sample will probably fall short, and the holders must then read every lane.
+	seemsSilent := len(lanes) > 0 && !f.heat.isRecent(subject{home: f.home.Home})
+	pollsAtOnce := inner && seemsSilent && !last.isProven(f.Verifier.Now())
+	if pollsAtOnce {
+		f.workers.Go(poll)
 	}
 	// Lanes outlast a term's heat. While the holders' votes come, only they need read those.
 	if len(lanes) > 0 && (f.stalled || !last.isSigned()) || inner && last.turnsOver(hot.Tick, f.Verifier.Now()) {
@@ -95,10 +106,10 @@ func (f *feed) makesPage() bool {
 		f.stalled = !f.newest().isSigned()
 		return false
 	}
-	page := f.pollHolders(last, len(lanes) > 0)
-	if f.stalled = !page.IsSigned(); page.IsSigned() || len(page.Matches) > 0 {
-		f.offer(page, f.Verifier.Now())
+	if !pollsAtOnce {
+		poll()
 	}
+	f.stalled = !async.Receive(f.ctx, signed)
 	return true
 }
 

@@ -6,7 +6,6 @@ import (
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/peerid"
 	"github.com/murmur-search/murmur/internal/data/shard"
-	"github.com/murmur-search/murmur/internal/dht/overlay"
 	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
@@ -29,16 +28,6 @@ func (r *Relay) WakeRoots(home shard.Shard, filter shard.Filter) {
 			})
 		}
 	})
-}
-
-// rouseHolders has them begin their votes, which the next poll collects. It is for a root that has seen no writer of a
-// term with lanes: its own sample will probably fall short, and the holders must then read every lane.
-func (f *feed) rouseHolders() {
-	read := f.readFor(f.depth, nil)
-	read.Brief = true
-	for _, holder := range f.Overlay.View().Successors(f.home.Home, overlay.RoutePeers) {
-		wire.VoteMethod.Tell(f.Endpoint, holder.Peer, pageRequest{Body: read})
-	}
 }
 
 // firstVote is empty for a term with lanes, whose roots search for themselves, and if a poll would be as quick.

@@ -195,6 +195,7 @@ func (m *pageMaker) listShadows() {
 			m.Marks = append(m.Marks, wire.MarkOf(id))
 		}
 	}
+	m.Marks = slices.Compact(m.Marks) // any number of tombstones can mimic one post
 }
 
 // markUndrained marks the people that the page passes over in ranges that were handed over. A reader takes the

@@ -1,6 +1,6 @@
 # A backlog of copies kept holders from voting on silent lanes
 
-**Fixed** in small networks, and no large run has checked that. The same audit showed [a second bug](voting-home-refuses-dates.md), which is open.
+**Fixed** in small networks. It was probably not the audit's main cause: [mimics](mimics-stop-votes-on-silent-lanes.md) were. The same audit showed [a third bug](voting-home-refuses-dates.md).
 **Found by** the audit of a storm of 400,000 peers (seed 9731, at db95373f).
 
 **How it showed.** 131 flagged answers lacked a saved post, 56 s after the traffic and with every fault healed. That breaks promise 1.

@@ -1,6 +1,6 @@
 # The first searches for a word with silent lanes lack its posts
 
-**Fixed** in small networks. A later run of 400,000 peers showed two more causes: [a backlog](backlog-stops-votes-on-silent-lanes.md), and [a busy home](voting-home-refuses-dates.md). **Found by** the audit of a storm of 100,000 peers (seed 9611, at a61ae365).
+**Fixed** in small networks. A later run of 400,000 peers showed three more causes: [mimics](mimics-stop-votes-on-silent-lanes.md), [a backlog](backlog-stops-votes-on-silent-lanes.md), and [a busy home](voting-home-refuses-dates.md). **Found by** the audit of a storm of 100,000 peers (seed 9611, at a61ae365).
 
 **How it shows.** 15 flagged answers lacked a saved post, 56 s after the traffic and with every fault healed. That breaks promise 1. None lacked one without a flag.
 The report explains five. Four are first pages of "the" or "a", from the audit's first 200 ms. The fifth asks for one millisecond of a word with 64 lanes.

@@ -1,9 +1,9 @@
 # A home that votes on silent lanes refuses queries with dates
 
-**Open.** **Found by** the audit of a storm of 400,000 peers (seed 9731, at db95373f), beside [a larger failure](backlog-stops-votes-on-silent-lanes.md).
+**Fixed** in small networks. **Found by** the audit of a storm of 400,000 peers (seed 9731, at db95373f), beside [a larger failure](backlog-stops-votes-on-silent-lanes.md).
 
 **How it shows.** Eight queries for one millisecond of "the" were flagged and lacked their post. Seven had old dates, and gave up after 1.15 or 1.25 s, as a reader does that has no page of the home. They were not traced.
-The eighth had read the home and all lanes by 545 ms. It then asked the home again with no lookup, which only a read for the proof of a mark does, and six holders answered `busy`. What had been marked is not known.
+The eighth had read the home and all lanes by 545 ms. It then asked the home again with no lookup, which only a read for the proof of a mark does, and six holders answered `busy`. [Mimics](mimics-stop-votes-on-silent-lanes.md) had probably marked it.
 
 ## Cause
 
@@ -12,9 +12,30 @@ The roots' polls, and the first readers that no contact has sent to relays, take
 
 A reader that is turned away asks one holder again after half a second, and gives up before its next try.
 
-`TestKnownBugAHomeThatVotesOnSilentLanesRefusesQueriesWithDates` has 160 members, 64 lanes and 60 readers of the first page. 17 to 23 of its 150 queries with dates lack their post, on seeds 1 to 3.
+`TestAHomeThatVotesOnSilentLanesStillAnswersQueriesWithDates` has 160 members, 64 lanes and 60 readers of the first page. 17 to 23 of its 150 queries with dates lacked their post, on seeds 1 to 3. None does now, on seeds 1 to 6.
 
-## Attempts
+## Fix
+
+The vote took the bursts that all shares have in common, then borrowed, and then repaid with half of the budget. So readers paid for it three times, while an idle holder has 1 MB of room under its ceiling.
+Now, while a search is in debt and the ceiling is far, readers may overdraw their share by those bursts, which are 75 kB. And the debt is repaid only once their share is full.
+Only the peer's own search makes such a debt, and a lasting crowd brings the ceiling near within about 6 s. So swamped sets rank their readers as before.
+
+These many lacked their post, on seeds 1 and 2. The second column is from [the test with mimics](mimics-stop-votes-on-silent-lanes.md#test).
+
+| | Of 150 | Of 120 | The slowest of those, ms |
+|---|--:|--:|--:|
+| Neither | 22, 18 | 17, 15 | gave up |
+| A reader asks again every half second, and waits for 1.75 s | 5, 6 | 2, 1 | gave up |
+| The debt waits | 12, 7 | 2, 0 | 1,103 or more |
+| Both of those | 2, 4 | 0, 0 | 1,575 |
+| The debt waits, and a search borrows before it spends the reserve | 0, 0 | 0, 0 | 661 |
+| **The debt waits, and readers overdraw** | 0, 0 | 0, 0 | 644 |
+
+To borrow first would hide a searcher's shortage from everything that goes by its credit, on clients too. The overdraft changes nothing at a peer that has no readers.
+
+**Cost.** A holder's debt lasts for up to 6 s longer. If the crowd lasts, its readers then repay the overdraft. `TestReadersPayForASearchOnlyOnceTheCeilingIsNear` shows the rule alone.
+
+## Earlier attempts
 
 320 members, 32 lanes, and within 1.5 s 114 readers of first pages, 60 queries for recent dates and 120 for old ones. These many of the 120 lacked their post. Each is one run, and none is kept.
 All but the first row had a wider form of [the other fix](backlog-stops-votes-on-silent-lanes.md#what-failed).
@@ -30,13 +51,9 @@ All but the first row had a wider form of [the other fix](backlog-stops-votes-on
 
 In the expected failure, a reader that asks again every half second and waits for 1.75 s leaves 5 and 6 of 150.
 
-## What stands in the way
-
-None of these makes every answer whole, and each has a price that we had no time to measure.
+None of these made every answer whole, and each had a price.
 
 - A holder that rests would serve a page of up to 6 s ago for a term whose lanes are busy, too.
 - Pages that borrow gain most, since an idle holder has 1 MB of room under its ceiling. But under a lasting crowd they would take half of the budget from writes, and serve readers whatever their rank, which [swamped sets](../../decisions/swamped-sets.md) depend on.
   They would need a debt that only a calm can renew.
 - Readers that ask more often draw more refusals, which take upload from those who are served.
-
-**Not tried.** A read for proofs has no precedence at a busy holder, even if it is for a vote, though a whole search is wasted without it. It could insist.
