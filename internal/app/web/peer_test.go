@@ -12,6 +12,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/app/httpapi"
+	"github.com/murmur-search/murmur/internal/data/text"
 )
 
 var stranger = strings.Repeat("0123abcd", 8)
@@ -125,7 +126,21 @@ func (*scriptedPeer) Status(context.Context) (api.Status, error) {
 
 func (s *scriptedPeer) Identities(context.Context) ([]api.Identity, error) { return s.identities, nil }
 
+// checkRequest refuses what a real peer would.
+func checkRequest(request api.Request) error {
+	if _, err := text.ParseSearch(request.Query); err != nil {
+		return api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	if request.Limit > api.MaxLimit {
+		return api.Errorf(api.ErrInvalid, "limit must be from 1 to %d", api.MaxLimit)
+	}
+	return nil
+}
+
 func (s *scriptedPeer) Search(_ context.Context, request api.Request) (api.Answer[api.Post], error) {
+	if err := checkRequest(request); err != nil {
+		return api.Answer[api.Post]{}, err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if answer, ok := s.answers[request.Query+request.Cursor]; ok {
@@ -140,6 +155,10 @@ func (s *scriptedPeer) Profile(context.Context, string) (api.Answer[api.Profile]
 
 func (s *scriptedPeer) Watch(ctx context.Context, request api.Request) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
+		if err := checkRequest(request); err != nil {
+			yield(api.Event{}, err)
+			return
+		}
 		for {
 			select {
 			case <-ctx.Done():

@@ -2,6 +2,7 @@ package web_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -154,4 +155,31 @@ func TestAThreadFollowsRepliesThatNameOnlyTheirParents(t *testing.T) {
 	peer.setAnswer("reply:"+threadID("b"), bare("c", "b"))
 	peer.setAnswer("reply:"+threadID("c"), api.Answer[api.Post]{})
 	openThread(t, peer).showsTree("0 first", "1 a", "2 b", "3 c")
+}
+
+// barePeer has no replies below those that it is given, or else fails to look for them.
+type barePeer struct {
+	*threadPeer
+	fails bool
+}
+
+func (b barePeer) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
+	answer, err := b.threadPeer.Search(ctx, request)
+	if errors.Is(err, api.ErrUnavailable) && !b.fails {
+		err = nil
+	}
+	return answer, err
+}
+
+func TestAThreadShowsManyRepliesThatNameOnlyTheirParent(t *testing.T) {
+	var replies []api.Post
+	for i := range 25 {
+		replies = append(replies, replyOf(i, "first"))
+		replies[i].Labels = replies[i].Labels[:1]
+	}
+	for summary, fails := range map[string]bool{"26 posts ·": false, "Partial: 26 posts": true} {
+		page := openThread(t, barePeer{scriptThread(api.Answer[api.Post]{Results: replies}), fails})
+		page.until(`document.querySelector("#summary").textContent !== ""`)
+		page.want(script(`document.querySelector("#summary").textContent.startsWith(%s)`, summary))
+	}
 }

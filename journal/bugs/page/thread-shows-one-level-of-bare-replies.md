@@ -4,7 +4,7 @@
 
 **How it showed.** Replies that named their parents, and no `root:`, showed only below the first post and the opened one. The summary called that thread whole.
 
-**Fix.** The page reads the replies to each such reply, ten parents to a search, and up to eight searches for each 300 replies. If more are left, the thread is partial, and **Try again** reads further.
+**Fix.** The page reads the replies to each such reply, [nine parents](thread-of-ten-bare-replies-is-empty.md) to a search, and up to eight searches for each 300 replies. If more are left, the thread is partial, and **Try again** reads further.
 
 **Left.** A reply without `root:` to one that has it is still missed. To find those, each refresh would read a shard for every post of the thread.
 

@@ -15,7 +15,8 @@ const pageSize = 100;
 const pagesAtOnce = 3;
 // Anyone can reply to made-up ids, and each lookup is a read of the network.
 const maxLookups = 8;
-const parentsAtOnce = 10; // a query holds 512 bytes
+const [maxQueryBytes, idBytes] = [512, 43];
+const parentsAtOnce = Math.floor(maxQueryBytes / ("reply: OR ".length + idBytes));
 const maxIndent = 4;
 
 const list = byId("results");
@@ -115,7 +116,7 @@ export class Thread {
     };
     const [hasFirst] = await Promise.all([lookUp(this.#first, () => true), this.#readReplies(read, signal)]);
     read.gaps ||= !hasFirst;
-    await this.#readBelowBareReplies(read, signal);
+    await this.#readBelowBareReplies(read, signal).catch(() => (read.gaps = true)); // what has been read still stands
     // A reply must not be able to draw a stranger's post into the thread by naming it as its parent.
     const belongs = (post) => [labelValue(post, "root"), labelValue(post, "reply")].includes(this.#first);
     const lacks = (id) => id && id !== this.#first && !read.posts.has(id);
