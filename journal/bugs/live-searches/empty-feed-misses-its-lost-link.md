@@ -14,4 +14,4 @@
 
 **Cost.** A ping every 8 s, for each stream of a peer that hears nothing else. One with watches hears an answer every 7 s, and sends none.
 
-**Tests.** `TestAStreamSaysSoonThatItHasLostItsLink` and `TestAFeedWithoutWatchesSaysSoonThatItHasLostItsLink`, with five cuts each. The fix was not timed on processes.
+**Tests.** `TestAStreamSaysSoonThatItHasLostItsLink` and `TestAFeedWithoutWatchesSaysSoonThatItHasLostItsLink`, with five cuts each. On processes, the tester's script took 12.4 to 12.8 s for 300 authors at three cuts in a row, and 7 to 12 s for one.

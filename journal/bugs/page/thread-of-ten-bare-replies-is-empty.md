@@ -8,4 +8,4 @@
 
 **Fix.** The number follows from the lengths. If such a search fails for any reason, the thread shows what it has, as partial. The scripted peer refuses the queries and limits that a real one does.
 
-**Test.** `TestAThreadShowsManyRepliesThatNameOnlyTheirParent`.
+**Test.** `TestAThreadShowsManyRepliesThatNameOnlyTheirParent`. The tester's script shows all 16 posts.
