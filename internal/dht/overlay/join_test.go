@@ -76,7 +76,7 @@ func (w *world) startTwoHundred() (members, hidden []*peer) {
 // With the usual loss it shows too seldom for a test.
 func TestKnownBugTheLastOfManyJoinsAfterEightSeconds(t *testing.T) {
 	long.Test(t)
-	knownbug.InOneOf(t, 50, func(t *testing.T) (bug error) {
+	knownbug.Seldom(t, 50, func(t *testing.T) (bug error) {
 		simulate(t, 3, func(w *world) {
 			w.startTwoHundred()
 			for _, p := range w.peers {

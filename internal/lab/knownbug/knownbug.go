@@ -30,6 +30,38 @@ func InOneOf(t *testing.T, tries int, shows func(*testing.T) error) {
 	Always(t, func() error { return firstBug(t, tries, shows) })
 }
 
+// longestStreak tries in a row show a bug that shows in every third try in under one run of a million.
+const longestStreak = 14
+
+// Seldom is InOneOf for a case that shows its bug in a third of its tries at most. It also fails if the bug has become
+// the rule, and shows in each of the first longestStreak. That costs tries only while they go on showing it.
+func Seldom(t *testing.T, tries int, shows func(*testing.T) error) {
+	t.Helper()
+	t.Parallel()
+	Always(t, func() error {
+		streak, bug := firstStreak(t, shows)
+		if streak == longestStreak {
+			t.Errorf("the known bug has got worse: it shows in each of %d tries", streak)
+		}
+		if bug == nil {
+			bug = firstBug(t, tries-1, shows)
+		}
+		return bug
+	})
+}
+
+// firstStreak counts the tries that show the bug before one does not.
+func firstStreak(t *testing.T, shows func(*testing.T) error) (streak int, last error) {
+	for ; streak < longestStreak; streak++ {
+		bug := firstBug(t, 1, shows)
+		if bug == nil {
+			break
+		}
+		last = bug
+	}
+	return streak, last
+}
+
 func firstBug(t *testing.T, tries int, shows func(*testing.T) error) (bug error) {
 	for try := 1; try <= tries && bug == nil; try++ {
 		// The outer subtest waits for the inner one, even if that is parallel.

@@ -40,3 +40,18 @@ func TestTriesEndWithTheFirstThatShowsTheBug(t *testing.T) {
 		}
 	}
 }
+
+func TestAStreakEndsWithTheFirstTryThatShowsNoBug(t *testing.T) {
+	for _, showing := range []int{0, 3, 2 * longestStreak} {
+		made := 0
+		streak, bug := firstStreak(t, func(*testing.T) error {
+			if made++; made <= showing {
+				return errBug
+			}
+			return nil
+		})
+		if streak != min(showing, longestStreak) || made != min(showing+1, longestStreak) || (bug != nil) != (showing > 0) {
+			t.Errorf("a bug that shows in %d tries: a streak of %d in %d, and %v", showing, streak, made, bug)
+		}
+	}
+}

@@ -72,7 +72,7 @@ func TestKnownBugStoppingTwoThirdsFlagsSomeAnswers(t *testing.T) {
 
 // The operator goes by the peers' roles, and ends each old peer at once, as Close, a kill or the second release does.
 func TestKnownBugReplacingMachinesQuicklyFlagsEveryAnswer(t *testing.T) {
-	knownbug.InOneOf(t, 300, func(t *testing.T) (bug error) {
+	knownbug.Seldom(t, 300, func(t *testing.T) (bug error) {
 		InWorld(t, 5, 1000, func(_ *testing.T, w *World) {
 			time.Sleep(30 * time.Second)
 			for _, old := range w.Peers {

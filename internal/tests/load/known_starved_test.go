@@ -25,7 +25,7 @@ func starve(p *Peer, rng *rand.Rand, until time.Time) {
 }
 
 func TestKnownBugOnAStarvedMachineAPostReachesNoReplicaWhileLaterOnesAreSaved(t *testing.T) {
-	knownbug.InOneOf(t, 100, func(t *testing.T) (bug error) {
+	knownbug.Seldom(t, 100, func(t *testing.T) (bug error) {
 		InWorld(t, 7, 1000, func(_ *testing.T, w *World) {
 			writer, end := w.Peers[0], time.Now().Add(10*time.Minute)
 			var running sync.WaitGroup

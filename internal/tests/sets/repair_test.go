@@ -171,7 +171,7 @@ func TestEveryReplicaSendsPartOfALargeShard(t *testing.T) {
 // The copy can be over before every replica has had a turn.
 func TestKnownBugWithNoBudgetOneReplicaSendsNextToNoneOfALargeShard(t *testing.T) {
 	Long(t)
-	knownbug.InOneOf(t, 40, func(t *testing.T) (bug error) {
+	knownbug.Seldom(t, 40, func(t *testing.T) (bug error) {
 		InWorld(t, ring.Replicas-1, 10_000, func(t *testing.T, w *World) {
 			bug = copyALargeShard(t, w, func() {})
 		})
