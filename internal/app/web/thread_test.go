@@ -13,6 +13,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/app/httpapi"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 )
 
 // showsTree waits for exactly these rows, each given as its depth and its text.
@@ -182,4 +183,18 @@ func TestAThreadShowsManyRepliesThatNameOnlyTheirParent(t *testing.T) {
 		page.until(`document.querySelector("#summary").textContent !== ""`)
 		page.want(script(`document.querySelector("#summary").textContent.startsWith(%s)`, summary))
 	}
+}
+
+func TestKnownBugAThreadMissesABareReplyToOneThatNamesIt(t *testing.T) {
+	peer, bare := scriptThread(api.Answer[api.Post]{Results: []api.Post{replyOf("a", "first")}}), replyOf("b", "a")
+	bare.Labels = bare.Labels[:1]
+	peer.setAnswer("reply:"+threadID("a"), api.Answer[api.Post]{Results: []api.Post{bare}})
+	page := openThread(t, barePeer{threadPeer: peer})
+	page.sees("#summary", "posts ·")
+	knownbug.Always(t, func() error {
+		if page.holds(`document.querySelector("#summary").textContent.startsWith("2 posts")`) {
+			return errors.New("it shows two of three posts, and calls that whole")
+		}
+		return nil
+	})
 }
