@@ -62,6 +62,6 @@ func (s State) Joined(other *State) State {
 			shared = append(shared, v)
 		}
 	}
-	s.ballots = shared
+	s.ballots, s.waitedOut = shared, s.waitedOut && other.waitedOut
 	return s
 }

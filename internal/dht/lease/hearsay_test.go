@@ -3,6 +3,7 @@ package lease
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 // reformedAfter returns the history of a replica of farSet that has passed over some sets.
@@ -47,6 +48,34 @@ func TestAReformedSetTakesOnStrangersOnlyFromThree(t *testing.T) {
 			if holds(s.Forced, strangers) != want {
 				t.Errorf("with %d listers, and a past of its own: %t, it has passed over %v", listers, ownPast, s.Forced)
 			}
+		}
+	}
+}
+
+// The member that was evicted first is in no set of the newcomers', so only the last voter lists it.
+func TestNewReplicasBelieveALoneVoterWhoListsAMemberThatTheyHaveFenced(t *testing.T) {
+	lost, first := setOf(0, 1, 2, 3, 8), setOf(20, 0, 1, 2, 3)
+	blank, informed := reformedAfter(false, lost), reformedAfter(false, first, lost)
+	informed.Informed = true
+	for fenced, want := range map[int]bool{20: true, 21: false} {
+		self := Self{ID: idOf(7), Wall: noon, Fenced: setOf(fenced)}
+		heard := slices.Concat(reports(informed, 3), reports(blank, 4, 5, 6))
+		s, ok := State{Named: farSet, History: blank}.Renew(self, heard, now, 0)
+		if !ok || s.Rooted || s.Informed != want || holds(s.Forced, first) != want {
+			t.Errorf("having fenced %d, it has a lease: %t, is informed: %t, and has %v", fenced, ok, s.Informed, &s.History)
+		}
+	}
+}
+
+// Two of four replicas have passed over sets of which the other two know nobody.
+func TestOnlyTheFirstLeaseWaitsForThoseWhoListStrangers(t *testing.T) {
+	lost, strangers := setOf(0, 1, 2, 8, 9), setOf(20, 21, 22, 23, 24)
+	heard := append(reports(reformedAfter(true, lost, strangers), 3, 4), reports(reformedAfter(true, lost), 5)...)
+	s := State{Named: farSet, History: reformedAfter(true, lost)}
+	for _, stuck := range []time.Duration{Suspicion, 0} {
+		var ok bool
+		if s, ok = s.Renew(Self{ID: idOf(7), Wall: noon}, heard, now, stuck); !ok || holds(s.Forced, strangers) {
+			t.Fatalf("after %v it has a lease: %t, and has passed over %v", stuck, ok, s.Forced)
 		}
 	}
 }

@@ -73,6 +73,8 @@ type State struct {
 	// called is the latest DoubtUntil that a roll call of this peer has answered, under the set that it names.
 	called  int64
 	ballots ballots
+	// waitedOut says that a lease under that set has already waited for Suspicion.
+	waitedOut bool
 }
 
 // Founded returns the state of a peer that holds everything ever written.
@@ -95,6 +97,7 @@ func (s *State) Writable(now time.Duration) bool {
 func (s State) Rename(named Set, now time.Duration) State {
 	if before := s.History; !s.Named.Same(named) {
 		s.Open, s.Since, s.Left = without(union(s.Open, s.Named), named), max(s.Since, now), nil
+		s.waitedOut = false
 		s.called = 0 // a set that others still owe may have been back, and keeps its date if it is lost again
 		for _, open := range s.Open {
 			s.Left = append(s.Left, min(before.leftAt(slices.IndexFunc(before.Open, open.Same)), s.Since))

@@ -14,7 +14,7 @@ func (s State) Reform(self Self, reports []Report, wall time.Time, stuck time.Du
 		reports[i] = s.withoutUnshared(reports[i], sought)
 	}
 	replicas, own := s.Named.Replicas(), Report{From: self.ID, History: s.History, Memory: self.Memory}
-	group := slices.DeleteFunc(s.seconded(append([]Report{own}, reports...), stuck), func(r Report) bool {
+	group := slices.DeleteFunc(s.seconded(self, append([]Report{own}, reports...), stuck), func(r Report) bool {
 		return r.From != self.ID && (!replicas.Has(r.From) || r.Asked < s.Since)
 	})
 	if len(group)-btoi(!replicas.Has(self.ID)) < replicas.Majority() {
@@ -39,12 +39,13 @@ func (s State) Reform(self Self, reports []Report, wall time.Time, stuck time.Du
 // renewReformed renews among the replicas of a re-formed set, who need no other voters.
 func (s State) renewReformed(self Self, usable []Report, now, stuck time.Duration) (State, bool) {
 	d := demand{named: s.Named, in: sinceReforming}
-	greatest := d.quorum(s.seconded(usable, stuck))
+	greatest := d.quorum(s.seconded(self, usable, stuck))
 	group := d.newestQuorum(greatest)
 	if !s.mayJoin(self.ID, group) {
 		return s, false
 	}
 	before := s
+	s.waitedOut = s.waitedOut || stuck >= Suspicion
 	if group[0].From != self.ID {
 		s.Owed = union(s.Owed, replicasOf(s.Open)...)
 	}

@@ -66,6 +66,9 @@ type Self struct {
 	Ousted bool
 	// Alone says that, besides, no other side of a cut can have a standing.
 	Alone bool
+	// Fenced are those among the stretch's sets on the ring that it has fenced or retired itself. No liar has invented
+	// those, though its sets may all lack them.
+	Fenced Set
 }
 
 // Renew advances the state as far as the reports allow, and says whether they sufficed. stuck is how

@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -112,44 +113,21 @@ func (w *world) loseNeighbours(lost []*device) {
 	}
 }
 
-// saveAfterLosing returns an error if the word's range saves nothing. What it does save must be found under the flag.
-func saveAfterLosing(t *testing.T, lost int) (unsaved error) {
-	inShrunkenNetwork(t, 28, func(w *world, near []*device) {
-		w.loseNeighbours(near[:lost])
-		var later string
-		if later, unsaved = w.trySaveWithin(fencedWithin); unsaved != nil {
-			return
-		}
-		time.Sleep(due)
-		if found, partial := w.search(w.reader, word); !partial || !slices.Contains(found, later) {
-			w.Errorf("found %d posts (partial: %t)", len(found), partial)
-		}
-	})
-	return unsaved
-}
-
-// The voters that kept no copy know which set has to be fenced.
+// The voters that kept no copy know which set has to be fenced. If only one is left, then in nearly half of all runs
+// it alone lists the member that was evicted first.
 func TestARangeThatLosesAllItsHoldersSavesUnderTheFlag(t *testing.T) {
-	if err := saveAfterLosing(t, 7); err != nil {
-		t.Error(err)
+	for _, lost := range []int{7, 8, 8, 8, 8, 8} {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			inShrunkenNetwork(t, 28, func(w *world, near []*device) {
+				w.loseNeighbours(near[:lost])
+				later := w.saveWithin(fencedWithin)
+				time.Sleep(due)
+				if found, partial := w.search(w.reader, word); !partial || !slices.Contains(found, later) {
+					w.Errorf("found %d posts (partial: %t)", len(found), partial)
+				}
+			})
+		})
 	}
-}
-
-func TestARangeThatLosesAllButOneVoterFlagsWhatItSaves(t *testing.T) {
-	t.Parallel()
-	hasSaved := false
-	for try := 0; try < 12 && !hasSaved; try++ { // nearly half save nothing
-		// The outer subtest waits for the inner one, which is parallel.
-		t.Run("try", func(t *testing.T) { t.Run("loss", func(t *testing.T) { hasSaved = saveAfterLosing(t, 8) == nil }) })
-	}
-	if !hasSaved {
-		t.Error("none of the ranges has saved a post")
-	}
-}
-
-// The last voter alone lists the member that was evicted first, so the new replicas can take that for an invention.
-func TestKnownBugARangeThatLosesAllButOneVoterCanSaveNothing(t *testing.T) {
-	knownbug.InOneOf(t, 14, func(t *testing.T) error { return saveAfterLosing(t, 8) })
 }
 
 func TestAllHoldersBeyondACutHideNoPostThatIsSavedWithoutThem(t *testing.T) {
