@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -21,7 +22,7 @@ func (l *leasing) join(t *table, self ring.Position, level standing.Level, now t
 	own := slices.IndexFunc(t.stretches, func(s stretch) bool { return s.rank == 0 })
 	if l.Overlay.IsMember() {
 		l.veteran.Store(true)
-		l.missedSince = time.Time{}
+		l.missedSince = 0
 		return
 	}
 	if own < 0 {
@@ -55,24 +56,30 @@ func (l *leasing) isMissed(t *table, now time.Duration) bool {
 		return s.rank >= ring.Replicas || s.stuck.IsZero() || l.goesOnWithoutUs(&s, now)
 	})
 	if len(halted) == 0 {
-		l.missedSince = time.Time{}
+		l.missedSince = 0
 		return false
 	}
-	if l.missedSince.IsZero() {
-		l.missedSince = time.Now()
-	}
+	l.missedSince = cmp.Or(l.missedSince, now)
 	// Replicas report no lease for a moment whenever their set changes, so it takes a second poll to tell.
-	return time.Since(l.missedSince) > ageing || slices.ContainsFunc(halted, l.awaitsCalm)
+	// The busy ones may be slow to answer that.
+	stillHalted := func(s stretch) bool { return !l.goesOnSince(&s, l.missedSince+beat, now) }
+	return now-l.missedSince > ageing && slices.ContainsFunc(halted, stillHalted) ||
+		slices.ContainsFunc(halted, l.awaitsCalm)
 }
 
 // goesOnWithoutUs reports whether the peer is not in a stretch's set, and has no sign that its replicas lack a quorum
 // of leases. Being too busy to answer is no sign, and a report is one only once all that its sender then held is
 // here. Until then the peer could get no lease either. It needs Replica.mu.
 func (l *leasing) goesOnWithoutUs(s *stretch, now time.Duration) bool {
+	return l.goesOnSince(s, 0, now)
+}
+
+// goesOnSince is goesOnWithoutUs by the reports that were asked for since some time.
+func (l *leasing) goesOnSince(s *stretch, since, now time.Duration) bool {
 	return !s.Named.Has(l.self) && quorum.Count(s.Named.Replicas(), func(replica peerid.Peer) bool {
 		p := l.partners[replica.ID]
-		return p == nil || (p.silent == 0 || now-p.replied < ageing) &&
-			(!p.before(l.repair.progressIn(p.source, s.span).uncopied).isFresh(now) || p.leasedOn(s.span))
+		return p == nil || (p.silent == 0 || now-p.replied < ageing) && (p.asked < since || p.leasedOn(s.span) ||
+			!p.before(l.repair.progressIn(p.source, s.span).uncopied).isFresh(now))
 	}) >= ring.Quorum
 }
 
