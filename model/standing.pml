@@ -51,6 +51,7 @@
 #define ROOM_FOR_RETURNERS 33
 #define LENDERS_NEED_VOTES 34
 #define STRIKE_THE_SPARE 35
+#define NO_VOTE_FOR_GUESTS 36
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -68,6 +69,9 @@
 #endif
 #ifndef COPIED
 #define COPIED 0    /* those of both whose seats a bloc may copy from its voters */
+#endif
+#ifndef GUESTS
+#define GUESTS 0    /* those that a bloc takes as guests, as if its last census had found it Split */
 #endif
 #ifndef HEALS
 #define HEALS 0     /* 1 checks, in every state, what a heal would lead to */
@@ -134,6 +138,7 @@ typedef Bloc {
 	unsigned disowned : 5; /* those that were dropped with its vote as a newcomer */
 	unsigned evicted : 5;  /* those of COPIED that its table has lost before */
 	unsigned later : 5;    /* the joiners that have enrolled since it was last Whole */
+	unsigned guests : 5;   /* those of GUESTS that it has come to list since a census found it Whole */
 	byte heardOf;          /* the longer list that its voters had when it last changed its baseline, or 0 */
 	unsigned unsaved : 5 /* strikes that a restart would undo */
 }
@@ -163,8 +168,9 @@ hidden byte p, q, u, answer, seats, sides[BLOCS], keeps[BLOCS], backed, shorts, 
 #define lent(b) (has(returning, b) && (bloc[b].reach & whole) != 0)
 
 #define firm    (me.counts & ~(rule(STRUCK_UNSURE) -> me.struck : 0))
-#define listOf(b, omitted) weight[bloc[b].listed & ~(bloc[b].struck & (omitted))]
-#define unknown (longest - weight[me.listed])
+#define listOf(b, omitted) weight[bloc[b].listed & ~bloc[b].guests & ~(bloc[b].struck & (omitted))]
+#define met     (me.listed & ~(me.guests & ~me.reach))
+#define unknown (longest - weight[met])
 
 /*
  * Sets longest to the weight that p lists, or that over 28% of its voters list, if that is more.
@@ -173,7 +179,7 @@ hidden byte p, q, u, answer, seats, sides[BLOCS], keeps[BLOCS], backed, shorts, 
  */
 inline widen(omitted) {
 	answer = me.reach & me.listed;
-	longest = weight[me.listed];
+	longest = weight[met];
 	latest = (me.counts & ~answer) == 0;
 	for (q : 0 .. BLOCS - 1) {
 		latest = latest && !(has(me.counts & ~borrowing, q) && weight[bloc[q].counts] > weight[me.counts]);
@@ -184,15 +190,15 @@ inline widen(omitted) {
 		longest = (rule(LONGER_LISTS) && 100 * honest(longer) > 28 * weight[answer & me.counts] && listOf(q, omitted) > longest ->
 			listOf(q, omitted) : longest)
 	}
-	worst = firm | me.listed & ~answer & (latest -> me.counts : ALL)
+	worst = firm | met & ~answer & (latest -> me.counts : ALL)
 }
 
 #define surelyOf(votes, all) (4 * weight[votes] >= 3 * weight[all] || 2 * weight[(votes) & ~unsure] >= weight[all])
 #define surely(votes)  surelyOf(votes, me.counts)
 #define carries(votes) (share((votes) & me.counts, weight[me.counts]) && surely((votes) & me.counts) && share(votes, longest) && \
 	(share((votes) & worst, weight[worst] + (latest -> 0 : unknown)) || !rule(WORST_WHOLE)))
-#define largest   (weight[me.counts | me.listed & ~answer & (rule(WORST_SPLIT) -> ALL : 0) & ~(rule(STRUCK_ENTRANTS) -> 0 : me.struck)] + \
-	(me.heardOf > longest -> me.heardOf : longest) - weight[me.listed])
+#define largest   (weight[me.counts | met & ~answer & (rule(WORST_SPLIT) -> ALL : 0) & ~(rule(STRUCK_ENTRANTS) -> 0 : me.struck)] + \
+	(me.heardOf > longest -> me.heardOf : longest) - weight[met])
 #define judges    (answer & me.counts & ~borrowing)
 #define overruled (2 * honest(judges & shorts) > weight[judges] && rule(SHORT_VOTERS))
 
@@ -234,6 +240,7 @@ inline survey() {
 
 	for (p : 0 .. BLOCS - 1) {
 		me.later = (has(whole, p) -> 0 : me.later);
+		me.guests = me.guests & me.listed & ~me.counts;
 		assert(!has(whole | split, p) || bridged || (whole & ~me.reach) == 0);
 		assert(!has(split, p) || bridged || LIARS + OLD > 0 || (split & ~me.reach) == 0);
 		for (q : 0 .. BLOCS - 1) {
@@ -250,6 +257,7 @@ inline survey() {
 inline follow(who) {
 	p = who;
 	me.evicted = me.evicted | me.live & ~me.reach & COPIED;
+	me.guests = me.guests | (has(borrowing, p) -> 0 : me.reach & ~me.listed & GUESTS);
 	me.live = me.reach; me.listed = me.listed | me.live;
 	me.counts = me.counts | (has(borrowing, p) -> me.live : 0);
 	me.struck = me.struck & ~(has(returning, p) -> me.live : 0);
@@ -258,12 +266,13 @@ inline follow(who) {
 
 /* Makes the changes of the baseline that a census carries. */
 inline amend(who) {
-	p = who; widen(0); carried = 0; outvoted = 0;
+	p = who; me.guests = me.guests & ~(has(whole, p) -> me.live : 0);
+	widen(0); carried = 0; outvoted = 0;
 	for (q : 0 .. BLOCS - 1) {
-		agree = (has(me.live, q) -> having(live, q) :
+		agree = (has(me.live, q) -> having(live, q) & ~(rule(NO_VOTE_FOR_GUESTS) -> having(guests, q) : 0) :
 			answer & ~(having(listed, q) & ~having(struck, q)) & ~promised(q) & ~freshVoters & ~(rule(DURABLE_STRIKES) -> having(unsaved, q) : 0));
 		carried = carried | carries(agree) << q;
-		outvoted = outvoted | (most(agree & firm & unstruck & ~returning, weight[me.counts | me.listed & ~agree] + unknown) ||
+		outvoted = outvoted | (most(agree & firm & unstruck & ~returning, weight[me.counts | met & ~agree] + unknown) ||
 			!rule(GIVE_UP_BY_VOTE)) << q
 	}
 	entered = me.live & (me.struck & (rule(RESEAT_BY_VOTE) -> carried : ALL) |

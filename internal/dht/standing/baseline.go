@@ -35,6 +35,8 @@ type seat struct {
 	live, listed, counts, struck bool
 	// ousted says that most voters had it evicted at the last census, and contested that one had just heard from it.
 	ousted, contested bool
+	// guest says that it came while this peer was Split, and has had no vote for a seat from it.
+	guest bool
 	// fences says that dropping it fences it.
 	fences bool
 	// On the lease clock, seenAt is when it last spoke to us, and cameAt when it first entered the table in this run, or 0.
@@ -113,10 +115,11 @@ func (s *State) Follow(arc ring.Arc, members iter.Seq[Member], now Time) {
 			if st.fences && !st.listed {
 				s.saveSoon() // a restart must not bring the fence back
 			}
+			st.guest = st.guest || !st.listed && s.hosts()
 			st.Member, st.live, st.listed, st.fences = m, true, true, false
 			next++
 		} else {
-			st := seat{Member: m, live: true, listed: true, cameAt: now.Elapsed, sharedAt: now.Unix}
+			st := seat{Member: m, live: true, listed: true, guest: s.hosts(), cameAt: now.Elapsed, sharedAt: now.Unix}
 			if known > 0 && !s.Borrows() {
 				st.admittedAt = now.Unix
 			}
@@ -313,7 +316,7 @@ func (s *State) String() string {
 func (b *baseline) enter(st *seat, now Time) {
 	if !st.counts || st.struck {
 		b.changes++
-		st.counts, st.struck, st.seatedAt = true, false, now.Running
+		st.counts, st.struck, st.guest, st.seatedAt = true, false, false, now.Running
 	}
 }
 
@@ -326,7 +329,7 @@ func (b *baseline) strike(st *seat) {
 
 func (b *baseline) drop(st *seat, at Time) {
 	b.changes++
-	st.live, st.listed, st.counts, st.struck, st.left = false, false, false, false, at
+	st.live, st.listed, st.counts, st.struck, st.guest, st.left = false, false, false, false, false, at
 }
 
 // listed counts the listed members, and those of them that are not struck.

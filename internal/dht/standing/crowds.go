@@ -36,7 +36,7 @@ func (s *State) noteLongerLists(c *Census, now Time) {
 		return st.seatedAt == now.Running || !st.listed && st.left.Running == now.Running
 	}
 	if !c.sparse && !c.borrows && (s.heardOf > 0 || slices.ContainsFunc(s.seats, justChanged)) {
-		listed, _ := s.listed()
+		listed, _ := s.listedButGuests()
 		heardOf = c.listedByManyOver(listed)
 	}
 	if heardOf != s.heardOf {

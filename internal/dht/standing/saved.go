@@ -44,6 +44,7 @@ type SavedSeat struct {
 	Struck    bool        `cbor:"3,keyasint,omitzero"`
 	ForGood   bool        `cbor:"9,keyasint,omitzero"`
 	Fences    bool        `cbor:"12,keyasint,omitzero"`
+	Guest     bool        `cbor:"13,keyasint,omitzero"`
 	// LeftAt is the Unix time at which it left the table, or 0.
 	LeftAt int64 `cbor:"5,keyasint,omitzero"`
 	// Gone is the time since then, in minutes.
@@ -75,7 +76,7 @@ func (s *State) Save(now Time) (saved Saved, synced func()) {
 	saved.Seats = slices.Grow(saved.Seats, len(s.seats))
 	for _, st := range s.seats {
 		seat := SavedSeat{
-			Peer: st.Peer, Uncounted: !st.counts, Dropped: !st.listed, Struck: st.struck,
+			Peer: st.Peer, Uncounted: !st.counts, Dropped: !st.listed, Struck: st.struck, Guest: st.guest,
 			ForGood: st.forGood, Fences: st.fences, AdmittedAt: st.admittedAt, StoredUntil: st.storedUntil,
 		}
 		if !st.live {
@@ -109,7 +110,7 @@ func Restore(self Member, saved Saved, place func(peerid.Peer) ring.Position, no
 			Member: Member{Peer: st.Peer, Pos: place(st.Peer)}, live: st.LeftAt == 0, listed: !st.Dropped, counts: !st.Uncounted, struck: st.Struck,
 			forGood: st.ForGood, admittedAt: st.AdmittedAt, votedAt: now.Running, sharedAt: cmp.Or(saved.At, now.Unix),
 			left: Time{Running: minutesAgo(st.Gone), Unix: st.LeftAt}, storedUntil: st.StoredUntil,
-			fences: st.Fences && !saved.Doubled,
+			fences: st.Fences && !saved.Doubled, guest: st.Guest && !saved.Doubled,
 		}
 	}
 	slices.SortFunc(s.seats, func(a, b seat) int { return order(a.Member, b.Member) })

@@ -290,6 +290,7 @@ func (s *State) grant(level Level, began Time, until time.Duration) {
 			s.saveSoon()
 		}
 		s.wholeAt, s.deadlockedAt = began, nil
+		s.welcomeGuests()
 	}
 	if s.split != (level == Split) {
 		s.split = level == Split

@@ -184,7 +184,7 @@ func (s *State) describeBaseline(v *Vote) {
 	if s.arc.From != s.arc.To {
 		return
 	}
-	switch _, unstruck := s.listed(); {
+	switch _, unstruck := s.listedButGuests(); {
 	case !s.Borrows():
 		total, _ := s.size()
 		v.Listed, v.Counted, v.Sketch = uint32(unstruck), uint32(total), s.sketch()
@@ -226,19 +226,20 @@ func (s *State) seatOf(m Member) Seat {
 
 // weigh says whether this peer has seen a motion's change, and gives its bit of Vote.Alive.
 func (s *State) weigh(m Motion, now Time) (agrees, alive bool) {
-	live, seated, standing, unstruck := false, false, false, false
+	live, welcome, seated, standing, unstruck := false, false, false, false, false
 	for st := range s.within(m.places()) {
 		if !m.about(st.Member) {
 			continue
 		}
 		// A restart must not take a strike back.
 		live, unstruck = live || st.live, unstruck || st.listed && !st.struck || st.struckIn > s.saved && s.Unsaved()
+		welcome = welcome || st.live && !st.guest
 		alive, seated = alive || st.spoke(now.Elapsed), seated || st.live && st.counts && !st.struck
 		standing = standing || st.votedAt != 0 && now.Running-st.votedAt < Term // it may still be Whole on our vote
 	}
 	switch m.kind() {
 	case enter:
-		return live || !s.arc.Contains(m.places().To), seated
+		return welcome || !s.arc.Contains(m.places().To), seated
 	case oust:
 		return !live && !standing, live && alive
 	case leave:

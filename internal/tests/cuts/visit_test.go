@@ -1,11 +1,11 @@
 package cuts_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/dht/standing"
 	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
@@ -49,25 +49,36 @@ func TestKnownBugAVisitorThatCrashesCutsOffThreeOfFive(t *testing.T) {
 	})
 }
 
-// A split side never seats the visitor, and never drops it either.
-func TestKnownBugAVisitorThatStopsCutsOffASplitMajority(t *testing.T) {
+// A split side never seats a visitor, and never drops it either.
+func TestVisitorsThatComeAndGoLeaveASplitMajoritySaving(t *testing.T) {
 	InWorld(t, 7, 100, func(t *testing.T, w *World) {
-		level := func() standing.Level { return w.Peers[0].Client().Overlay.Standing().Level }
+		expectSplit := func(after string) {
+			if level := w.Peers[0].Client().Overlay.Standing().Level; level != standing.Split {
+				t.Fatalf("after %s, four of seven are %v", after, level)
+			}
+		}
 		time.Sleep(time.Minute)
 		for _, p := range w.Peers[4:] {
 			w.Kill(p)
 		}
-		if time.Sleep(30 * time.Second); level() != standing.Split {
-			t.Fatalf("four of seven are %v", level())
-		}
-		visitor := w.Add()
 		time.Sleep(30 * time.Second)
-		shutDown(w, []*Peer{visitor}, false)
-		knownbug.Always(t, func() error {
-			if time.Sleep(2 * time.Minute); level() == standing.CutOff {
-				return errors.New("two minutes after a newcomer's clean stop, the four are cut off")
-			}
-			return nil
+		expectSplit("the loss")
+		for _, leave := range []func(*Peer){func(p *Peer) { shutDown(w, []*Peer{p}, false) }, w.Kill} {
+			visitor := w.Add()
+			time.Sleep(30 * time.Second)
+			leave(visitor)
+			time.Sleep(2 * time.Minute)
+			expectSplit("a visit")
+			w.Save(w.Peers[0], api.Draft{Text: "ferry"})
+		}
+		w.Kill(w.Peers[0])
+		w.Start(w.Peers[0])
+		time.Sleep(time.Minute)
+		expectSplit("a restart")
+
+		w.Start(w.Peers[4])
+		w.Eventually("five of seven are whole", func() bool {
+			return w.Peers[0].Client().Overlay.Standing().Level == standing.Whole
 		})
 	})
 }

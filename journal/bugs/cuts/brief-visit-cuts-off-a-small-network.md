@@ -1,6 +1,6 @@
 # A member that comes for ten seconds cuts off a small network
 
-**Fixed** for a clean stop among whole members, and open for a crash, a nap or a split side. **Found by** a tester, who was trying to break [the fix for returners](returners-cut-off-a-small-network.md). The sixth release has it too.
+**Fixed** for a clean stop, and for [a split side](visitor-cuts-off-a-split-majority.md). Open for a crash or a nap among whole members. **Found by** a tester, who was trying to break [the fix for returners](returners-cut-off-a-small-network.md). The sixth release has it too.
 
 **How it shows.** Two of five members are dead, and the other three save. A newcomer or a sleeper comes, and stops cleanly 10 s later. The three are then cut off until one of the others returns. No post is lost.
 A visit of 20 s or more did no harm among six. A second nap does the same as the stop.
@@ -13,8 +13,5 @@ A visit of 20 s or more did no harm among six. A second nap does the same as the
 
 **Left.** After a crash the three are half of six. A tie-break would need a new rule of standing. Not seating the visitor does not help, since its silence counts against them while it is listed, and they cannot drop the dead without its vote.
 The window is the Term for which a new member's vote ousts nobody.
-
-A tester then found that a clean stop still cuts off a *split* majority, as four of seven, after a visit of any length: five runs of five, on processes. Such a side never seats the visitor and never drops it, so waiting would not help.
-A farewell from a member that was never seated could take it out of the count. That has not been tried. `TestKnownBugAVisitorThatStopsCutsOffASplitMajority` shows it.
 
 **Tests.** `TestAVisitorThatStopsLeavesThreeOfFiveWhole`, with ten lengths of visit. `TestKnownBugAVisitorThatCrashesCutsOffThreeOfFive` shows the rest.
