@@ -271,6 +271,9 @@ func (l Loss) taking(marks []*Loss, needed int) Loss {
 	slices.SortFunc(marks, func(a, b *Loss) int { return cmp.Compare(a.Since, b.Since) })
 	taken := Loss{Until: later.Until, State: later.State, Since: min(marks[needed-1].Since, later.Until)}
 	taken.Traced = !slices.ContainsFunc(marks, func(m *Loss) bool { return !m.Traced })
+	if taken.Stands() {
+		taken = taken.awaitingAll(marks)
+	}
 	for _, mark := range marks {
 		same := slices.DeleteFunc(slices.Clone(marks), func(m *Loss) bool { return !m.awaitsTheSame(mark) })
 		if len(same) >= needed && taken.Stands() {
@@ -284,6 +287,23 @@ func (l Loss) taking(marks []*Loss, needed int) Loss {
 		taken.Missing, taken.Spare = l.Missing, l.Spare
 	}
 	return taken
+}
+
+// awaitingAll returns the loss with all whom some marks await, so that it is found only when each of them would be.
+// Holders take returners off their lists one by one, so there may be no list on which enough agree.
+func (l Loss) awaitingAll(marks []*Loss) Loss {
+	var missing []uint32
+	spare := MaxMissing
+	for _, mark := range marks {
+		if !mark.Stands() {
+			continue
+		}
+		if len(mark.Missing) == 0 {
+			return l
+		}
+		missing, spare = append(missing, mark.Missing...), min(spare, int(mark.Spare))
+	}
+	return l.awaiting(missing, spare)
 }
 
 // isSought reports whether a holder has yet to copy the peer, and to heed the debts that it brings.

@@ -206,3 +206,14 @@ func TestThreeHoldersCannotChangeWhomALossMisses(t *testing.T) {
 		t.Errorf("a holder takes %+v, and finds it", s.Loss)
 	}
 }
+
+func TestALossThatIsTakenFromDifferentListsCanBeFound(t *testing.T) {
+	var heard []Report
+	for i, missing := range [][]int{{10, 11, 12}, {10, 11}, {11, 12}} {
+		heard = append(heard, reports(marked(aLoss.awaiting(tagsOf(missing...), 1)), i)...)
+	}
+	s := Founded(oldSet)
+	if got := s.agreedLoss(heard, 0); !got.Stands() || !slices.Equal(got.Missing, aLoss.Missing) || got.Spare != 1 {
+		t.Errorf("it takes %+v", got)
+	}
+}
