@@ -77,8 +77,7 @@ func (n *Node) AcceptLoss(context.Context) error {
 	if n.replica == nil {
 		return errNoSay
 	}
-	n.replica.AcceptLosses()
-	return nil
+	return n.replica.AcceptLosses()
 }
 
 var errNoSay = api.Errorf(api.ErrConflict, "this peer stores no shards, so it has no say; tell the storing peers")

@@ -40,6 +40,8 @@ const (
 	// ReplicaVotes has what each one holds for its voters. Tables of store versions up to 3 have none.
 	ReplicaVotes = "replica/votes"
 	Companions   = "replica/companions"
+	// LossAccepted has the Unix time at which the operator last accepted a loss.
+	LossAccepted = "replica/loss-accepted"
 	// Returned is set until a return has been seen to, so that a restart does not end that.
 	Returned = "replica/returned"
 	Stamps   = "replica/stamps"

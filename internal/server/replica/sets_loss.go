@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/dht/lease"
 	"github.com/murmur-search/murmur/internal/dht/standing"
+	"github.com/murmur-search/murmur/internal/disk/metakey"
+	"github.com/murmur-search/murmur/internal/disk/store"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -48,9 +51,29 @@ func (l *leasing) acceptLosses(t *table) {
 }
 
 // AcceptLosses takes the operator's word that answers need not be partial for what has been lost so far.
-func (r *Replica) AcceptLosses() {
-	r.acceptedAt.Store(r.Clock.Now().Unix())
+// It is kept on disk, since a range stops waiting only once it can save, and has made a last roll call.
+func (r *Replica) AcceptLosses() error {
+	at := r.Clock.Now().Unix()
+	r.acceptedAt.Store(at)
 	r.wake.Raise()
+	return r.Store.Update(func(w store.Writer) error {
+		return w.Put(store.Meta, []byte(metakey.LossAccepted), binary.BigEndian.AppendUint64(nil, uint64(at)))
+	})
+}
+
+// loadAcceptance returns the Unix time of the operator's last word, or 0. One that a fast clock has dated would
+// accept losses that are yet to come.
+func loadAcceptance(st store.Store, now time.Time) (at int64, err error) {
+	err = st.View(func(tx store.Reader) error {
+		if saved := tx.Get(store.Meta, []byte(metakey.LossAccepted)); len(saved) == 8 {
+			at = int64(binary.BigEndian.Uint64(saved))
+		}
+		return nil
+	})
+	if at > now.Unix() {
+		return 0, err
+	}
+	return at, err
 }
 
 // seeks returns the date of the stretch's loss, unless it has a doubt to call the roll for.
