@@ -13,6 +13,6 @@ The returners are then most of the holders, so the four that it takes to spread 
 
 **A test that showed nothing.** The same story in virtual time passed all 28 runs without the fix, with the five starting together or a second apart. We did not keep it.
 
-**Left.** A mark that has already lost its list stays. No release has such marks.
+**Left.** A mark that has already lost its list stays, since it cannot be told from one that no return can end.
 
 **Test.** `TestALossThatIsTakenFromDifferentListsCanBeFound`.
