@@ -52,6 +52,7 @@
 #define LENDERS_NEED_VOTES 34
 #define STRIKE_THE_SPARE 35
 #define NO_VOTE_FOR_GUESTS 36
+#define GIVE_UP_THE_MET 37
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -139,6 +140,7 @@ typedef Bloc {
 	unsigned evicted : 5;  /* those of COPIED that its table has lost before */
 	unsigned later : 5;    /* the joiners that have enrolled since it was last Whole */
 	unsigned guests : 5;   /* those of GUESTS that it has come to list since a census found it Whole */
+	unsigned gone : 5;     /* with DAYS, the newcomers that it has dropped */
 	byte heardOf;          /* the longer list that its voters had when it last changed its baseline, or 0 */
 	unsigned unsaved : 5 /* strikes that a restart would undo */
 }
@@ -209,6 +211,7 @@ inline widen(omitted) {
 /* Voters that have yet to give p its first seat back it, though they give it no level. */
 #define awaiting   (has(COPIED, p) -> having(live, p) & ~having(counts, p) & ~having(evicted, p) & ~me.struck & ~returning & ~unsure : 0)
 #define seatingMe  (rule(SEATED_VOTES) -> unstruck & having(live, p) : me.reach & me.listed)
+#define knowers(b) (has(FIRST, b) || !rule(GIVE_UP_THE_MET) -> ALL : having(listed, b) | having(gone, b))
 #define promised(b) (has(earlier, b) && rule(VOTES_EXPIRE) -> backers : 0)
 #define freshVoters (rule(FRESH_VOTERS) -> me.fresh : 0)
 #define freshAskers having(fresh, p) /* those to whom p is fresh */
@@ -272,7 +275,7 @@ inline amend(who) {
 		agree = (has(me.live, q) -> having(live, q) & ~(rule(NO_VOTE_FOR_GUESTS) -> having(guests, q) : 0) :
 			answer & ~(having(listed, q) & ~having(struck, q)) & ~promised(q) & ~freshVoters & ~(rule(DURABLE_STRIKES) -> having(unsaved, q) : 0));
 		carried = carried | carries(agree) << q;
-		outvoted = outvoted | (most(agree & firm & unstruck & ~returning, weight[me.counts | met & ~agree] + unknown) ||
+		outvoted = outvoted | (most(agree & firm & unstruck & ~returning & knowers(q), weight[me.counts | met & ~agree] + unknown) ||
 			!rule(GIVE_UP_BY_VOTE)) << q
 	}
 	entered = me.live & (me.struck & (rule(RESEAT_BY_VOTE) -> carried : ALL) |
@@ -285,6 +288,7 @@ inline amend(who) {
 	changed = entered & ~me.counts | (rule(DROPS_REMEMBER) -> dropped : 0);
 	me.fresh = me.fresh | (earlier != 0 -> entered & (~me.counts | me.struck) : 0);
 	for (q : 0 .. BLOCS - 1) { bloc[q].disowned = bloc[q].disowned | (has((NEWCOMERS | JOINERS & returning) & answer, q) -> dropped & (~bloc[q].listed | bloc[q].struck) : 0) }
+	me.gone = me.gone | DAYS * (dropped & ~FIRST);
 	me.listed = me.listed & ~dropped;
 	me.counts = (me.counts | entered) & ~dropped;
 	me.struck = me.struck & ~entered & ~dropped;

@@ -42,9 +42,11 @@ func (s *State) settleOusting(st *seat, c *Census, motion int) {
 
 // settleLeaving drops a member that a Whole share has struck. After a day a bare majority will do:
 // the rest can have no majority without one of those, so only one side ever starts over.
+// That takes voters who have met the member, since the others have no strike to keep.
 func (s *State) settleLeaving(st *seat, c *Census, motion int, now Time) {
 	agrees := c.agreesTo(motion)
-	votes, total := c.count(func(v *voter) bool { return v.sides() && agrees(v) }), c.largest(agrees)
+	isBound := func(v *voter) bool { return v.sides() && agrees(v) && v.Alive>>motion&1 == 0 }
+	votes, total := c.count(isBound), c.largest(agrees)
 	switch {
 	case s.level == Whole && c.passes(agrees):
 		s.noteLost(st, now)

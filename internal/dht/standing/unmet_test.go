@@ -73,3 +73,37 @@ func TestDroppingTheWitnessesOfACrowdMakesNoMajorityWithoutIt(t *testing.T) {
 	w.rounds(2*Term, survivors...)
 	w.expect(CutOff, unaware...)
 }
+
+// The many have met the crowd, and the few have seated it. The unaware would help the many to give it up, and could
+// then make the few and the crowd whole.
+func TestADaysEndBesideAnUnmetCrowdLeavesOneSide(t *testing.T) {
+	w := newWorld(t, 35, 1)
+	old := slices.Clone(w.peers)
+	many, unaware, few := old[:18], old[18:25], old[25:]
+	crowd := w.joinKnownTo(slices.Concat(many, few), 14)
+	w.rounds(2*Term, slices.Concat(few, crowd)...)
+	w.expectBaseline(49, few...)
+
+	side := slices.Concat(many, unaware)
+	w.cut(side)
+	for _, p := range many {
+		w.evict(p, crowd...)
+	}
+	w.rounds(2*Term, side...)
+	w.skip(time.Hour)
+	for _, p := range side {
+		w.evict(p, few...)
+	}
+	w.skip(LostAfter - time.Hour)
+	w.rounds(2*Term, many...)
+
+	w.cut(many)
+	rest := slices.Concat(unaware, few, crowd)
+	for _, p := range unaware {
+		w.admit(p, slices.Concat(few, crowd)...)
+	}
+	w.rounds(3*Term, w.peers...)
+	if a, b := w.level(many[0]), w.level(rest[len(unaware)]); a != CutOff && b != CutOff {
+		t.Errorf("one side is %v, and the other %v", a, b)
+	}
+}

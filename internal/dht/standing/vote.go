@@ -85,7 +85,8 @@ type Vote struct {
 	Seat Seat `cbor:"1,keyasint,omitzero"`
 	// Dissent has a bit for each motion whose change the voter has not seen.
 	Dissent uint64 `cbor:"2,keyasint,omitzero"`
-	// Alive has one for each motion to oust a member that has just spoken to it, or to seat one that it has seated.
+	// Alive has one for each motion to oust a member that has just spoken to it, to seat one that it has seated, or
+	// to drop one that it has never met.
 	Alive uint64 `cbor:"7,keyasint,omitzero"`
 	// Listed is the number of members that it lists and has not struck, if its table holds the whole ring.
 	Listed uint32 `cbor:"8,keyasint,omitzero"`
@@ -226,14 +227,14 @@ func (s *State) seatOf(m Member) Seat {
 
 // weigh says whether this peer has seen a motion's change, and gives its bit of Vote.Alive.
 func (s *State) weigh(m Motion, now Time) (agrees, alive bool) {
-	live, welcome, seated, standing, unstruck := false, false, false, false, false
+	var met, live, welcome, seated, standing, unstruck bool
 	for st := range s.within(m.places()) {
 		if !m.about(st.Member) {
 			continue
 		}
 		// A restart must not take a strike back.
 		live, unstruck = live || st.live, unstruck || st.listed && !st.struck || st.struckIn > s.saved && s.Unsaved()
-		welcome = welcome || st.live && !st.guest
+		met, welcome = true, welcome || st.live && !st.guest
 		alive, seated = alive || st.spoke(now.Elapsed), seated || st.live && st.counts && !st.struck
 		standing = standing || st.votedAt != 0 && now.Running-st.votedAt < Term // it may still be Whole on our vote
 	}
@@ -243,7 +244,7 @@ func (s *State) weigh(m Motion, now Time) (agrees, alive bool) {
 	case oust:
 		return !live && !standing, live && alive
 	case leave:
-		return !unstruck && !standing, false
+		return !unstruck && !standing, !met && s.arc.From == s.arc.To
 	default:
 		return false, false
 	}
