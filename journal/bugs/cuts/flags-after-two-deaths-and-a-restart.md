@@ -15,4 +15,8 @@ These further ways were weighed on paper. None was built.
 | Trusting a peer whose address changes while it runs | It is no snapshot itself, but one may have taken its old address. |
 | After a shutdown, trusting restarted disks if most returners have had no standing since, so that nobody can have saved | It seems sound, but not for the last to stop, whose final stamps only the absent heard. It needs a new answer in roll calls, and a model. This is the one to try next. |
 
+We then built the most that any proof of a disk could gain: a roll call that allows for no unnoticed snapshot at all.
+The expected failures for two deaths and a restart, and for a shutdown in turn, then passed. Those for the two moves did not, since a mover is doubted for its address. `model/merge.pml` loses a post with no flag without that allowance.
+So a token outside the volume would mend two of the four, and only where no machine has rebooted. Both are most often a power cut or a night. It was not built.
+
 **Tests.** Expected to fail: `TestKnownBugTwoDeathsAndARestartFlagADay`, `…AShutdownInTurnFlagsTheLossOfEveryFifth`, `…AMoveWhileTwoOfFiveAreDownFlagsAnswers`, `…ARunningPeerChangesItsAddressWhileTwoOfFiveAreDown`, `…TwelveLaptopsThatSleepAtNightAreFlaggedByDay` and the two that begin `…StoppingT`.

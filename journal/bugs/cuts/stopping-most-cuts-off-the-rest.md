@@ -35,6 +35,11 @@ Both attempts were built together, and judged by a shutdown in turn after which 
 | A floor with no vote to spare: five of 14 | One more member can go | Two of three networks of ten, and one of twelve, were cut off. The rest flagged every answer. |
 | Below the floor, wait until the sets are replaced, while the others strike nobody | No flags with 5 of 15 or 8 of 24 | Replacing takes evictions. An evicted member returns as a borrower, whose vote makes no bare 62% whole. Sparing it the strike after a restart did not help. |
 
+A later attempt made the farewell a promise. A member that had said farewell and fallen silent left the count at once, and came back only as a borrower, so it could never make another side.
+Both expected failures below then passed. But every shutdown of a whole network is such a run of farewells, and leaves only its last members to lend.
+Without those, the rest stayed cut off: in `TestFourInFiveGoOnThoughTheRestStillRunBeyondACut` and `TestAWholeNetworkStopsAndMostOfItComesBack`. Eight of ten were flagged even after all had stopped at once, and a shutdown took up to three minutes.
+It trades a rare order of stops for the common one, and was not kept. A laptop that sleeps would make the same promise, and the last to sleep would be needed each morning, as they are now.
+
 **Left.** An independent test on processes stopped eleven of 14 at once, on busy cores. Both times the last three were flagged and saved nothing for the 40 s that it watched. Ten of 14 held.
 Twelve stops of 15 leave three cut off, and must. To the twelve, three that run on beyond a cut look like three that stopped last and never returned, and then the twelve have to go on.
 `TestFourInFiveGoOnThoughTheRestStillRunBeyondACut` plays that run. Only the operator knows which it is, and says so with `murmur retire` or by pausing between the stops.
