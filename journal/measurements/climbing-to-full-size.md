@@ -400,10 +400,27 @@ With `--for 10m` and seed 7502, a cut came 50 s after the network had begun to d
 
 **Question.** No run with lanes, relays and partial tables has had those requests. Do edits and their retractions keep the promises there? 4,000 peers have no flare of 12,000 searches a second, so this takes 20,000.
 
+**Answers,** at e12ac869 with seed 9801, on seven machines, for 13 core-hours. It was valid, and **failed:** 1,380 writes had not resumed in the audit, and two flagged answers lacked a post. No gap was silent, and no answer had a deleted post or an outdated text.
+It was a poor choice of run. The flare is twenty times the share of so few peers, so writers' pace fell everywhere and the median post took 2.8 s. With no run without edits beside it, it could not say what they had added.
+
 ## Failing machines on five new seeds
 
 **Question.** Does `run machines` keep the promises on 2,000 peers, on five seeds? Each run takes over an hour and 8 GB, so they run side by side on machines of their own.
 
-## 100,000 peers, with the first reads after a silence printed
+**Answers,** at e12ac869 with seeds 89301 to 89305. **All five kept the promises.** They flagged 6.9 to 9.0% of answers, and saved 95% of posts within 23 to 39 s. Each took 28 to 37 minutes on three idle cores.
+
+## 100,000 peers with edits
 
 **Question.** Three cures that were made on small networks have not ended the audit's flagged answers for "the". With seed 9741 again, and code that only prints, why do its holders and relays make no page?
+And do edits, follows and loose searches keep the promises where the flare is only four times the network's share?
+
+**Answers,** at e312c619, on 29 machines. It was valid in every stage, slowed 9.6 times, and took 79 core-hours in its stages. **It failed, by far more than any run without edits.**
+
+- No answer of 903,160 had a silent gap, and no whole one had a deleted post or an outdated text. Searches took 151 / 766 ms, with 1.1% flagged, and posts 0.70 / 10.8 s.
+- **14,321 writes had not resumed.** [The flare's first lanes had collapsed](../bugs/load/first-lanes-take-every-delete.md) under its deletes and edits.
+- 84 flagged answers of the audit lacked a post or a follow. Twelve findings were deleted posts or outdated texts in flagged answers for "the", [whose cause](../bugs/searches/flagged-answer-shows-deleted-posts-after-a-silence.md) was fixed while this ran. So was [that of its missing pages](../bugs/load/mimics-stop-votes-on-silent-lanes.md), which was found among 600 peers before this run had printed anything.
+- One search for a timeline ended at once with `context deadline exceeded`, and no answer. That is not traced.
+
+## 100,000 peers after the cure for mimics
+
+**Question.** On a new seed and without edits, are the audit's first searches for the commonest words whole now? Do gates whose checks are rationed still admit their honest authors under the storm's floods?
