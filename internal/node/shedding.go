@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -32,7 +33,7 @@ func unlessBusy[T any](ctx context.Context, n *Node, read func(context.Context) 
 	over, cancel := context.WithDeadline(ctx, began)
 	defer cancel()
 	answer, err := read(over)
-	if answer.Partial {
+	if answer.Partial = answer.Partial || errors.Is(err, context.DeadlineExceeded); answer.Partial {
 		return answer, ctx.Err()
 	}
 	return answer, account.Explained(err)

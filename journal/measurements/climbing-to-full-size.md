@@ -419,7 +419,7 @@ And do edits, follows and loose searches keep the promises where the flare is on
 - No answer of 903,160 had a silent gap, and no whole one had a deleted post or an outdated text. Searches took 151 / 766 ms, with 1.1% flagged, and posts 0.70 / 10.8 s.
 - **14,321 writes had not resumed.** [The flare's first lanes had collapsed](../bugs/load/first-lanes-take-every-delete.md) under its deletes and edits.
 - 84 flagged answers of the audit lacked a post or a follow. Twelve findings were deleted posts or outdated texts in flagged answers for "the", [whose cause](../bugs/searches/flagged-answer-shows-deleted-posts-after-a-silence.md) was fixed while this ran. So was [that of its missing pages](../bugs/load/mimics-stop-votes-on-silent-lanes.md), which was found among 600 peers before this run had printed anything.
-- One search for a timeline ended at once with `context deadline exceeded`, and no answer. That is not traced.
+- One search for a timeline ended at once with `context deadline exceeded`, and no answer. [That is fixed](../bugs/load/busy-peer-fails-a-search-with-no-shard.md).
 
 ## 100,000 peers after the cure for mimics
 

@@ -64,3 +64,23 @@ func TestAPeerShedsTheSearchesThatItCannotAnswer(t *testing.T) {
 		}
 	})
 }
+
+func TestABusyPeerAnswersASearchThatNeedsNoShard(t *testing.T) {
+	InWorld(t, 8, 1000, func(t *testing.T, w *World) {
+		w.Tune = func(cfg *node.Config) { cfg.ClientOnly, cfg.UploadBitsPerSecond = true, 800_000 }
+		peer := w.Add()
+		w.Save(peer, api.Draft{Text: "ferry"})
+		time.Sleep(Due)
+		ofNobody := api.Request{Query: "from:following"}
+		Must(peer.Search(w.Ctx, ofNobody)) // which leaves it a copy of the empty list
+		var searches sync.WaitGroup
+		defer searches.Wait()
+		for i := range 1000 {
+			searches.Go(func() { Must(peer.Search(w.Ctx, api.Request{Query: fmt.Sprint("word", i)})) })
+		}
+		synctest.Wait()
+		if answer, err := peer.Search(w.Ctx, ofNobody); err != nil || len(answer.Results) > 0 {
+			t.Errorf("it has %d posts: %v", len(answer.Results), err)
+		}
+	})
+}
