@@ -59,7 +59,7 @@ func TestKnownBugHoldersLeaveAnAppsExemptPostOnceTheLossIsFound(t *testing.T) {
 	})
 }
 
-// bringBackAsMembers has the lost holders store again, so that the loss is found. bringBack starts them as clients.
+// bringBackAsMembers has the lost holders store again, so that the loss is found.
 func (l *lostShard) bringBackAsMembers() {
 	l.Tune = nil
 	for _, p := range l.members[:shardHolders] {

@@ -23,6 +23,8 @@ type lostShard struct {
 	members       []*Peer
 	phone, laptop *Peer
 	words         []string
+	// returnAsMembers is how bringBack starts the holders.
+	returnAsMembers bool
 }
 
 const shardHolders = 7

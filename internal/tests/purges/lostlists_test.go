@@ -45,7 +45,7 @@ func (l *lostShard) expectListed(author api.Peer, want ...posting.Key) {
 func forMembersAndApps(t *testing.T, test func(l *lostShard, phone, laptop func() api.Peer)) {
 	for name, as := range map[string]func(*Peer) api.Peer{"a member's": member, "an app's": App} {
 		t.Run(name, func(t *testing.T) {
-			beforeALoss(t, as, func(_ *testing.T, l *lostShard) {
+			beforeAReturn(t, as, func(_ *testing.T, l *lostShard) {
 				test(l, func() api.Peer { return as(l.phone) }, func() api.Peer { return as(l.laptop) })
 			})
 		})
@@ -80,7 +80,7 @@ func TestALostWithdrawalThatReturnsSparesWhatWasPublishedSince(t *testing.T) {
 
 // The withdrawal voids the record, and nobody is there to delete it.
 func TestKnownBugAWithdrawnListsLostRecordsCanBeReadWhenTheyReturn(t *testing.T) {
-	beforeALoss(t, member, func(t *testing.T, l *lostShard) {
+	beforeAReturn(t, member, func(t *testing.T, l *lostShard) {
 		l.publishMute(l.phone, bore)
 		l.lose(l.phone)
 		l.changeList(l.laptop, false)

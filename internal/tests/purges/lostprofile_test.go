@@ -12,7 +12,7 @@ import (
 
 // After the second restart nothing tells which of the two renames came first.
 func TestARenameOfUnknownDateIsHeldWhileItsShardMayLackAnother(t *testing.T) {
-	beforeALoss(t, member, func(t *testing.T, l *lostShard) {
+	beforeAReturn(t, member, func(t *testing.T, l *lostShard) {
 		key := Must(l.phone.SetProfile(l.Ctx, api.ProfileDraft{Username: "stork"})).Key
 		l.lose(l.phone)
 		Offline(l.laptop, true)

@@ -12,11 +12,28 @@ import (
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
+// beforeAReturn is beforeALoss twice. Holders that return as clients only visit, and members serve their copies again.
+func beforeAReturn(t *testing.T, as func(*Peer) api.Peer, test func(*testing.T, *lostShard)) {
+	t.Parallel()
+	for name, asMembers := range map[string]bool{"as clients": false, "as members": true} {
+		t.Run(name, func(t *testing.T) {
+			beforeALoss(t, as, func(t *testing.T, l *lostShard) {
+				l.returnAsMembers = asMembers
+				test(t, l)
+			})
+		})
+	}
+}
+
 // bringBack starts the phone and the lost holders, which all have the cutoff.
 func (l *lostShard) bringBack() {
-	for _, p := range append([]*Peer{l.phone}, l.members[:shardHolders]...) {
+	if l.Start(l.phone); l.returnAsMembers {
+		l.Tune = nil
+	}
+	for _, p := range l.members[:shardHolders] {
 		l.Start(p)
 	}
+	l.Tune = ClientOnly
 	time.Sleep(5 * time.Minute)
 }
 
@@ -27,7 +44,7 @@ func TestALostPurgeThatReturnsSparesWhatWasImportedSince(t *testing.T) {
 	}
 	for name, purger := range purgers {
 		t.Run("and the next purge on "+name+" does not", func(t *testing.T) {
-			beforeALoss(t, member, func(t *testing.T, l *lostShard) {
+			beforeAReturn(t, member, func(t *testing.T, l *lostShard) {
 				draft := api.Draft{Text: l.words[0], Time: time.Now().Add(-time.Hour)}
 				l.Purge(l.phone, api.Purge{All: true})
 				l.Purge(l.phone, api.Purge{All: true})
@@ -46,7 +63,7 @@ func TestALostPurgeThatReturnsSparesWhatWasImportedSince(t *testing.T) {
 }
 
 func TestAPostThatWaitedOutAFlagIsHeldForALostPurge(t *testing.T) {
-	beforeALoss(t, member, func(t *testing.T, l *lostShard) {
+	beforeAReturn(t, member, func(t *testing.T, l *lostShard) {
 		draft := api.Draft{Text: l.words[0], Time: time.Now().Add(-time.Hour)}
 		l.Purge(l.phone, api.Purge{All: true})
 		l.kill(l.phone)
@@ -129,7 +146,7 @@ func (l *lostShard) expectSpared(as func(*Peer) api.Peer, word string, post api.
 }
 
 func TestALostPurgeThatReturnsSparesAnImportWhoseWordsWereLostToo(t *testing.T) {
-	beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
+	beforeAReturn(t, member, func(_ *testing.T, l *lostShard) {
 		draft := api.Draft{Text: l.lostWord(), Time: time.Now().Add(-time.Hour)}
 		l.Purge(l.phone, api.Purge{All: true})
 		l.lose(l.phone)
@@ -138,7 +155,7 @@ func TestALostPurgeThatReturnsSparesAnImportWhoseWordsWereLostToo(t *testing.T) 
 }
 
 func TestALostPurgeThatReturnsSparesAnAppsImport(t *testing.T) {
-	beforeALoss(t, App, func(_ *testing.T, l *lostShard) {
+	beforeAReturn(t, App, func(_ *testing.T, l *lostShard) {
 		draft := api.Draft{Text: l.words[0], Time: time.Now().Add(-time.Hour)}
 		l.Purge(App(l.phone), api.Purge{All: true})
 		l.lose(l.phone)
@@ -147,7 +164,7 @@ func TestALostPurgeThatReturnsSparesAnAppsImport(t *testing.T) {
 }
 
 func TestAHiddenPurgeSparesAnImportThatWasConfirmedUnderTheFlag(t *testing.T) {
-	beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
+	beforeAReturn(t, member, func(_ *testing.T, l *lostShard) {
 		draft := api.Draft{Text: l.words[0], Time: time.Now().Add(-time.Hour)}
 		l.Purge(l.phone, api.Purge{All: true})
 		l.kill(l.phone)
@@ -163,7 +180,7 @@ func TestAHiddenPurgeSparesAnImportThatWasConfirmedUnderTheFlag(t *testing.T) {
 func TestAFarDevicesFirstDatedPostAfterALossIsNeitherHeldNorLost(t *testing.T) {
 	for _, delay := range []time.Duration{200 * time.Millisecond, 600 * time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
-			beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
+			beforeAReturn(t, member, func(_ *testing.T, l *lostShard) {
 				draft := api.Draft{Text: l.words[0], Time: time.Now().Add(-time.Hour)}
 				l.Purge(l.phone, api.Purge{All: true})
 				l.lose(l.phone)
@@ -202,7 +219,7 @@ func TestTheDeleteOfAPendingDraftTakesWhatAnotherDeviceHasMadeOfItAfterALoss(t *
 
 // It has been out of touch, but was taken after the gap's date, and so after any purge that is lost in that.
 func TestABackdatedPostThatWasTakenAfterALossAndHasWaitedIsNeitherHeldNorLost(t *testing.T) {
-	beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
+	beforeAReturn(t, member, func(_ *testing.T, l *lostShard) {
 		draft := api.Draft{Text: l.words[0], Time: time.Now().Add(-time.Hour)}
 		l.Purge(l.phone, api.Purge{All: true})
 		l.lose(l.phone)
