@@ -26,7 +26,8 @@ func (r *purgeRun) sweep(ctx context.Context) error {
 		if timeWentBack && !r.isApps() {
 			return cmp.Or(a.replacePurge(r.purge, r.heldOffline()), errUnlisted)
 		}
-		if err := r.deletePosts(ctx, r.taken(page.Posts), false); err != nil || page.Waits() {
+		taken, unsure := r.withoutConfirmed(ctx, r.taken(page.Posts))
+		if err := cmp.Or(r.deletePosts(ctx, taken, false), unsure); err != nil || page.Waits() {
 			return cmp.Or(err, errUnlisted)
 		}
 		lostUntil, high = max(lostUntil, page.Gap().Until), page.Next
@@ -53,7 +54,8 @@ func (r *purgeRun) sweepUnlisted(ctx context.Context, find func() ([]*posting.Re
 	for {
 		posts, err := find()
 		posts = slices.DeleteFunc(posts, r.hasDeleted) // a liar may list those for ever
-		if err = cmp.Or(err, r.deletePosts(ctx, posts, true)); err != nil || len(posts) == 0 {
+		posts, unsure := r.withoutConfirmed(ctx, posts)
+		if err = cmp.Or(err, r.deletePosts(ctx, posts, true), unsure); err != nil || len(posts) == 0 {
 			return err
 		}
 	}
@@ -92,6 +94,24 @@ func (r *purgeRun) strays(ctx context.Context, upTo posting.ID) (taken []*postin
 // taken returns those of some posts that the purge deletes.
 func (r *purgeRun) taken(posts []*posting.Record) []*posting.Record {
 	return slices.DeleteFunc(posts, func(post *posting.Record) bool { return !r.takesPost(post) })
+}
+
+// withoutConfirmed leaves out the posts that were confirmed after the purge began, while a flag hid it. An until of the
+// author's own does not tell when that was. It fails if it has had to leave out others too.
+func (r *purgeRun) withoutConfirmed(ctx context.Context, posts []*posting.Record) ([]*posting.Record, error) {
+	if r.sparesNone() || r.Until == r.Limit || !slices.ContainsFunc(posts, (*posting.Record).IsExempt) {
+		return posts, nil
+	}
+	recalls, whole := r.account.reader.RecallsBy(ctx, r.Author)
+	var err error
+	posts = slices.DeleteFunc(posts, func(post *posting.Record) bool {
+		isLater, isSure := post.WentOutAfter(r.Until, recalls)
+		if !isSure && !whole {
+			isLater, err = true, errUnlisted
+		}
+		return isLater
+	})
+	return posts, err
 }
 
 func (r *purgeRun) takesPost(post *posting.Record) bool {

@@ -47,11 +47,23 @@ func (r *Record) Outlives(purge ID, recalls []*Record) bool {
 	if !r.IsExemptFrom(purge) {
 		return false
 	}
-	var since int64
+	since := r.since(recalls)
+	return since == 0 || purge.Until() <= OrderAt(time.Unix(since+1, 0).Add(ClockSlack))
+}
+
+// WentOutAfter reports whether a note shows that this post went out after another peer's time. isSure is false for an
+// exempt one whose note is not among the recalls.
+func (r *Record) WentOutAfter(order uint64, recalls []*Record) (did, isSure bool) {
+	since := r.since(recalls)
+	return r.exempt && order < OrderAt(time.Unix(since, 0).Add(-ClockSlack)), !r.exempt || since != 0
+}
+
+// since returns the Unix time of the post's latest note, or 0.
+func (r *Record) since(recalls []*Record) (since int64) {
 	for _, note := range recalls {
 		if id := note.ID; id.IsSince() && id.Order() == r.ID.Order() && id.value()>>32 == sinceTag(r.ID) {
 			since = max(since, int64(uint32(id.value())))
 		}
 	}
-	return since == 0 || purge.Until() <= OrderAt(time.Unix(since+1, 0).Add(ClockSlack))
+	return since
 }

@@ -50,3 +50,35 @@ func TestHoldersApplyToAConfirmedPostALaterPurgeAndNoHiddenOne(t *testing.T) {
 		}
 	})
 }
+
+// The laptop stops before its last sweep, and makes that once the cut is over.
+func TestAHiddenPurgeThatGoesOnSparesWhatWasConfirmedMeanwhile(t *testing.T) {
+	InWorld(t, 16, 100, func(t *testing.T, w *World) {
+		var stopped *Peer
+		posts := confirmInACut(w, w.Phone(), func(laptop *Peer) {
+			if Must(laptop.DeletePosts(w.Ctx, api.Purge{All: true})).State != api.Pending {
+				t.Fatal("the purge has ended")
+			}
+			stopped = laptop
+			w.Kill(laptop)
+		})
+		w.Start(stopped)
+		w.Drain(stopped)
+		time.Sleep(Due)
+		w.ExpectShown("picnic", posts...)
+		w.Purge(stopped, api.Purge{All: true})
+		w.ExpectShown("picnic")
+	})
+}
+
+func TestAPurgeUnderAFlagDeletesAPostThatWasConfirmedUnderIt(t *testing.T) {
+	beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
+		l.kill()
+		post := l.Pend(l.laptop, api.Draft{Text: l.words[0], Time: time.Now().Add(-time.Hour)})
+		Must(l.laptop.Confirm(l.Ctx, post.ID))
+		l.Drain(l.laptop)
+		Must(l.phone.DeletePosts(l.Ctx, api.Purge{All: true}))
+		time.Sleep(Due)
+		l.expectNothingUnder(l.words[0])
+	})
+}

@@ -10,6 +10,7 @@ Fixed where the peer holds the identity's secret.
 
 **Fix.** The post is exempt again. Before it goes out, its device saves a note among the recalls, with the post's order, three bytes of its hash and the network's time. A holder that has the post, the note and a purge applies the purge if its date is over 2 s after the note's.
 A holder that lacks the note spares the post, so the order in which a returner copies the three cannot lose it. Whichever comes last brings the tombstone.
+At first that was all. But a hidden purge whose device had stopped before its last sweep then made that, and deleted the post with the author's own tombstone. So a sweep that lists an exempt post now reads the notes too, and spares one that is over 2 s later than its beginning. Under a flag it waits for one whose note it does not find.
 
 | Option | Verdict |
 |---|---|
@@ -21,6 +22,6 @@ A holder that lacks the note spares the post, so the order in which a returner c
 
 **Cost.** One more admission and write, of a record without text, for each post that is confirmed under a flag. It takes no slot. A purge with an `until` of the author's own that lies before the note leaves such a post to its sweep, and so does one within 3 s of the note.
 
-**Left.** An app's peer can sign neither the mark nor the note (`TestKnownBugAHiddenPurgeDeletesAnAppsPostThatWasConfirmedUnderTheFlag`). A post that had partly gone out before it was held cannot be signed anew, since replicas keep the first of two with one sum.
+**Left.** An app's peer can sign neither the mark nor the note (`TestKnownBugAHiddenPurgeDeletesAnAppsPostThatWasConfirmedUnderTheFlag`). A post that had partly gone out before it was held cannot be signed anew, since replicas keep the first of two with one sum. The sweep of a hidden purge that has yet to end still takes the post if that is an app's purge, or has an `until` of its own, since neither says when it began.
 
-**Tests.** `TestAHiddenPurgeSparesAnImportThatWasConfirmedUnderTheFlag`, `TestHoldersApplyToAConfirmedPostALaterPurgeAndNoHiddenOne` and `TestANoteLimitsAnExemptionToThePurgesThatMayHaveComeFirst`. On 16 processes, the post outlived the return of the purge, and went with the next.
+**Tests.** `TestAHiddenPurgeSparesAnImportThatWasConfirmedUnderTheFlag`, `TestHoldersApplyToAConfirmedPostALaterPurgeAndNoHiddenOne`, `TestAHiddenPurgeThatGoesOnSparesWhatWasConfirmedMeanwhile`, `TestAPurgeUnderAFlagDeletesAPostThatWasConfirmedUnderIt` and `TestANoteLimitsAnExemptionToThePurgesThatMayHaveComeFirst`. On 16 processes, the post outlived the return of the purge, and went with the next.
