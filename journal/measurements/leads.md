@@ -16,3 +16,13 @@ Independent, model-run tests and readings left these suspicions, which nobody ha
 | A lone survivor of three exports 249 of 700 posts | Not since [exports refuse flagged pages](../bugs/imports/export-holds-deleted-posts.md). With 700 posts, six tries in a minute each failed with an error. `TestALoneSurvivorsExportIsWholeOrFails` |
 | None of 100 newcomers stores after 200 s | [True](../bugs/disks/throng-stores-late.md) |
 | 540 peers use seven cores after their faults | Not tried again |
+
+## Later leads
+
+| Lead | Outcome |
+|---|---|
+| Two pending removals each unpack a pack | [True](../bugs/writes/two-removals-unpack-one-pack.md) |
+| A confirmed offline purge reports its old `until` | [True](../bugs/purges/confirmed-purge-reports-old-until.md) |
+| An import doubles an edited post of a whole second | [True](../bugs/imports/restored-copies-are-not-matched.md) of several restored ones of one second |
+| The tests of lost purges bring their holders back as clients, and so check less than they say | True, since `World.Phone` leaves later peers client-only. They now run both ways, and pass. |
+| Seven tests of the migration bar its visits, and so cover only the loans | True. All seven also passed in one run with the visits open. They stay as they are, since most need a migration that lasts. |

@@ -13,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
 	"github.com/murmur-search/murmur/internal/disk/store"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -232,35 +233,61 @@ func TestAPurgedPostThatReturnsWithItsWordsHoldersAloneIsDeleted(t *testing.T) {
 	})
 }
 
-// Of the seven holders, the four that come back have the post's first version.
+// deleteBesideALostEdit has four of the seven holders come back with the post's first version.
+func (l *lostShard) deleteBesideALostEdit(word string) {
+	post := l.Save(l.laptop, api.Draft{Text: word})
+	time.Sleep(2 * time.Minute)
+	signed := Must(l.laptop.Search(l.Ctx, api.Request{Query: word})).Results[0]
+	first := Must(posting.Assemble(l.laptop.Rules().ID(), signed.Signed, signed.Signature))
+	stale := []shard.Shard{shard.Author(first.Author, shard.Posts)}
+	if !l.survives(shard.Word(word).Shard) {
+		stale = append(stale, shard.Word(word).Shard)
+	}
+	Must(l.phone.Edit(l.Ctx, post.ID, api.Edit{Text: l.words[1]}))
+	l.Drain(l.phone)
+	time.Sleep(Due)
+	lost, left := l.members[:ring.Quorum], l.members[ring.Quorum:]
+	for _, p := range append([]*Peer{l.phone}, l.members[:shardHolders]...) {
+		l.Kill(p)
+	}
+	l.Peers, l.Tune = slices.Concat(l.members[shardHolders:], l.members[:shardHolders], []*Peer{l.laptop}), nil
+	for _, p := range l.members[ring.Quorum:shardHolders] {
+		st := p.Disk.Open()
+		for _, in := range stale {
+			key, value := (&shard.Entry{Shard: in, Record: first}).Encode()
+			Must(0, st.Update(func(w store.Writer) error { return w.Put(store.Postings, key[:], value) }))
+		}
+		Must(0, st.Close())
+		l.Start(p)
+	}
+	time.Sleep(2 * Due)
+	l.Retire(left, lost)
+	time.Sleep(time.Minute)
+	Must(l.laptop.Delete(l.Ctx, post.ID, ""))
+	time.Sleep(time.Minute)
+	l.AcceptLoss(left)
+	l.Drain(l.laptop)
+}
+
 func TestADeleteUnderAFlagFindsAnEditThatOnlyTheLostHoldersHad(t *testing.T) {
 	beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
-		post := l.Save(l.laptop, api.Draft{Text: l.words[0]})
-		time.Sleep(2 * time.Minute)
-		signed := Must(l.laptop.Search(l.Ctx, api.Request{Query: l.words[0]})).Results[0]
-		first := Must(posting.Assemble(l.laptop.Rules().ID(), signed.Signed, signed.Signature))
-		key, value := (&shard.Entry{Shard: shard.Author(first.Author, shard.Posts), Record: first}).Encode()
-		Must(l.phone.Edit(l.Ctx, post.ID, api.Edit{Text: l.words[1]}))
-		l.Drain(l.phone)
-		time.Sleep(Due)
-		lost, left := l.members[:ring.Quorum], l.members[ring.Quorum:]
-		for _, p := range append([]*Peer{l.phone}, l.members[:shardHolders]...) {
-			l.Kill(p)
-		}
-		l.Peers, l.Tune = slices.Concat(l.members[shardHolders:], l.members[:shardHolders], []*Peer{l.laptop}), nil
-		for _, p := range l.members[ring.Quorum:shardHolders] {
-			st := p.Disk.Open()
-			Must(0, st.Update(func(w store.Writer) error { return w.Put(store.Postings, key[:], value) }))
-			Must(0, st.Close())
-			l.Start(p)
-		}
-		time.Sleep(2 * Due)
-		l.Retire(left, lost)
-		time.Sleep(time.Minute)
-		Must(l.laptop.Delete(l.Ctx, post.ID, ""))
-		time.Sleep(time.Minute)
-		l.AcceptLoss(left)
-		l.Drain(l.laptop)
+		l.deleteBesideALostEdit(l.words[0])
 		l.expectNothingUnder(l.words[:2]...)
 	})
+}
+
+func TestKnownBugADeleteMissesAnEditThatItsShardAndTheOldWordHaveLost(t *testing.T) {
+	beforeALoss(t, member, func(t *testing.T, l *lostShard) {
+		l.deleteBesideALostEdit(l.wordBesideTheShard())
+		knownbug.Always(t, func() error { return l.showsAsWhole(l.words[1]) })
+	})
+}
+
+// wordBesideTheShard returns one that has the very holders of the author's shard.
+func (l *lostShard) wordBesideTheShard() string {
+	words := Numbered("lost", 2000)
+	return words[slices.IndexFunc(words, func(word string) bool {
+		at := shard.Word(word).Shard.Position()
+		return !slices.ContainsFunc(l.members, func(p *Peer) bool { return p.PlaceFrom(at) < l.members[0].PlaceFrom(at) })
+	})]
 }

@@ -37,3 +37,27 @@ func TestKnownBugAnAppsPendingWithdrawalLeavesLaterRecordsReadable(t *testing.T)
 		expectPublic(w, laptop)
 	})
 }
+
+// The publishing is the later request, and nothing tells its member that it has come to nothing.
+func TestKnownBugAPendingWithdrawalDropsALaterPendingPublishing(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		cutOff, phone := cutOffAtTheGate(w), w.Phone()
+		laptop := w.LaptopOf(phone)
+		cutOff.Store(phone)
+		Must(0, withdraw(w, phone))
+		time.Sleep(time.Minute)
+		cutOff.Store(laptop)
+		publishAs(w, laptop, true, 0)
+		cutOff.Store(nil)
+		for _, device := range []*Peer{phone, laptop} {
+			Offline(device, false)
+			time.Sleep(time.Minute)
+		}
+		knownbug.Always(t, func() error {
+			if len(publicMutes(w, laptop))+len(Must(laptop.Pending(w.Ctx))) == 0 {
+				return errors.New("the key is neither listed nor held")
+			}
+			return nil
+		})
+	})
+}

@@ -21,6 +21,6 @@ In the other order there is no such link: the first version's copy has an id tha
 
 **Cost.** Up to two more map entries for each line of a file. A copy of an edited post shows as edited.
 
-**Not healed.** An earlier release's copy of an edited line is a plain post, so the older file still goes beside it.
+**Not healed.** An earlier release's copy of an edited line is a plain post, so the older file still goes beside it (`TestKnownBugAnOldExportGoesBesideAnEditThatAnEarlierReleaseHasImported`).
 
 **Tests.** `TestExportsFromAroundAnEditMakeOnePost`, `TestAnOldExportKnowsAPostThatWasRestoredEditedAndRestoredAgain`, `TestAnIDKeepsItsTimeAuthorAndEpochInAnotherLineage`.

@@ -12,6 +12,6 @@
 
 **Cost.** Two searches for such an edit, or 60 if its post's time is in whole minutes.
 
-**Left.** A correction that is saved after the import's last look, and before its delete arrives, goes with its post. That takes an outage in that very moment. The delete could hand the correction on, but nothing tells it from a delete that the member meant.
+**Left.** A correction that is saved after the import's last look, and before its delete arrives, goes with its post (`TestKnownBugAnImportDeletesACorrectionThatCrossesItsDelete`). That takes an outage in that very moment. The delete could hand the correction on, but nothing tells it from a delete that the member meant.
 
 **Tests.** `TestACorrectionThatIsPendingElsewhereOutlivesAnImport`, `TestAPendingCorrectionOfADeletedPostGoesToNoOther`, `TestAPendingCorrectionIsHeldIfItsPostMayHaveBeenReplaced`.

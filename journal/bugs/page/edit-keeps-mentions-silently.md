@@ -8,6 +8,6 @@
 
 **What was done.** The command names each mention that an edit adds or drops, and the page says so before the edit is saved. That costs the command one read.
 
-**Left.** `to:me` still does not follow the text. An edit could carry other labels, since its retraction clears any term that it drops. But nothing says which `to:` stood for which name, and a parent's author or an app's own has one too. Imports also know an edit's first version by its labels.
+**Left.** `to:me` still does not follow the text (`TestKnownBugAnEditLeavesAPostWithThePersonWhomItNoLongerNames`). An edit could carry other labels, since its retraction clears any term that it drops. But nothing says which `to:` stood for which name, and a parent's author or an app's own has one too. Imports also know an edit's first version by its labels.
 
 **Tests.** `TestAnEditRemarksOnTheMentionsThatItChanges`, and `correctAPost` in the page's.

@@ -12,6 +12,6 @@
 
 **Cost.** One more read for each delete under a flag.
 
-**What is left.** The edit is still missed if the old words lack its trace too, or do not answer just then. So it is under a loss in a child of the author's shard, which still has an older version. Telling that would cost every delete in such a shard a read.
+**What is left.** The edit is still missed if the old words lack its trace too, or do not answer just then (`TestKnownBugADeleteMissesAnEditThatItsShardAndTheOldWordHaveLost`). So it is under a loss in a child of the author's shard, which still has an older version. Telling that would cost every delete in such a shard a read.
 
 **Test.** `TestADeleteUnderAFlagFindsAnEditThatOnlyTheLostHoldersHad`.

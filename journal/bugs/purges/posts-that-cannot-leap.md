@@ -31,4 +31,7 @@ One bit cannot say which purges came first. So only a post that has met a leap o
 A post that is confirmed under the flag is now [exempt as of a time](hidden-purge-deletes-a-confirmed-post.md). A hidden purge still deletes an app's, and one whose peer could not read of the loss as it prepared that.
 An app saves no leap. So once the loss is found, its purges have low epochs again, and only their peer's sweep deletes its exempt posts (`TestKnownBugHoldersLeaveAnAppsExemptPostOnceTheLossIsFound`). Such a purge is not `saved` until then.
 
+**A failed attempt at the hostile holder.** We had an exempt post supersede the tombstone that a low purge implies, in six lines of `Record.Supersedes`. The hostile holder then deleted nothing. But `TestHoldersApplyToAConfirmedPostALaterPurgeAndNoHiddenOne` failed: a later purge of a low epoch could no longer delete the post. An app's purge has no other tombstones, so its exempt posts would stay public for good.
+The two tombstones differ only in their purges' dates. To tell them apart, every replica and reader would need a signed time in the post, and released modules refuse a new field.
+
 **Tests.** `TestALostPurgeThatReturnsSparesAnImportWhoseWordsWereLostToo`, `…SparesAnAppsImport`, `TestAFarDevicesFirstDatedPostAfterALossIsNeitherHeldNorLost`, `TestHoldersApplyToAnExemptPostOnlyThePurgesAfterALeap`.

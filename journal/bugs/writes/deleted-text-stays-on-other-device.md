@@ -17,6 +17,6 @@
 
 **Cost.** One read for each such post, and one write without a slot for each edit.
 
-**What is left.** The text stays until the device's next recheck, which can take three times the post's age. A gateway's rechecks end after a day, so it keeps an app's post that is deleted elsewhere later. A profile stays in its check until the next look.
+**What is left.** The text stays until the device's next recheck, which can take three times the post's age (`TestKnownBugADeviceKeepsATextThatWasDeletedElsewhereUntilItsRecheck`). A gateway's rechecks end after a day, so it keeps an app's post that is deleted elsewhere later. A profile stays in its check until the next look.
 
 **Test.** `TestADeviceErasesWhatAnotherHasDeletedOrEditedAtItsNextRecheck`.

@@ -30,7 +30,9 @@ Fixed where the peer holds the identity's secret.
 
 **Cost.** An unfollow takes a slot of the rate, and so do each 15 unmutes. At first an unfollow got a 429 if there was none, though its key was off the list, and the page said that nothing had changed. Its removal now waits in the outbox. Each leaves a record for good, which shows when something was taken off, and that two removals name one key. The list is read once more, and each imported follow costs a search.
 
-**Left.** An app's peer has no secret, so it neither makes removals nor reads them: `TestKnownBugAnAppsUnfollowLosesToAnEarlierPendingFollow`. Whatever that peer could work out from a key alone, anybody could. The cure is a secret that the app derives and hands to its peer, which changes the API and trusts a gateway with it. An earlier release's unfollows left nothing, so an old file still undoes those.
+**Left.** An app's peer has no secret, so it neither makes removals nor reads them: `TestKnownBugAnAppsUnfollowLosesToAnEarlierPendingFollow`. Whatever that peer could work out from a key alone, anybody could. The cure is a secret that the app derives and hands to its peer, which changes the API and trusts a gateway with it. An earlier release's unfollows left nothing, so an old file still undoes those, as it does an app's (`TestKnownBugAnImportFollowsAgainWhomAnAppHasUnfollowed`).
+
+**A failed attempt for apps.** We let an app's peer make and read removals with the author's public key in place of the secret. The follow then no longer won, but stayed pending for good: its peer cannot sign the delete that ends it. It could drop an entry that has never left, but not one that has, nor unpack a pack. And anybody could test such a tag against a key, and so find every former follow and mute. We took it back.
 
 **Tests.** `searches/removals_test.go` has seven orders of saved and pending requests, each with the devices returning in both orders. `TestAnImportHeedsTheUnfollowOfAnotherRecord`.
 `TestNothingThatIsSavedIsLostOnThreeDevices` mixes follows, posts, edits, deletes, cancels, exports and imports with cuts, restarts and wrong clocks. It failed on 4 of 16 seeds before, each time by this bug, and on none of 240 after.
