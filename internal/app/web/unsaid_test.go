@@ -11,6 +11,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/app/httpapi"
+	"github.com/murmur-search/murmur/internal/data/posting"
 )
 
 func TestBackReturnsToAQueryThatWasReadBeforeAWordWasAdded(t *testing.T) {
@@ -109,4 +110,37 @@ func TestAnotherProgramsPendingUnfollowIsNamed(t *testing.T) {
 	page := open(t, linkTo(t, withOutbox(unfollow)).url)
 	page.click("#open-pending")
 	page.sees("#pending .text", "A change to whom you follow")
+}
+
+// removingPeer saves an unfollow's delete at once, and has its removal wait for the rate.
+type removingPeer struct{ *followingPeer }
+
+func (r removingPeer) SetFollowed(context.Context, string, string, bool) (api.FollowReceipt, error) {
+	r.list.Store(&api.Follows{})
+	r.outbox.Store(&[]api.PendingWrite{{
+		ID: "removal", Kind: api.PostWrite, Key: r.identities[0].Key, Labels: []string{posting.UnfollowsLabel},
+		Waiting: api.ForRate, Cancellable: true,
+	}})
+	return api.FollowReceipt{State: api.Pending}, nil
+}
+
+func (r removingPeer) Cancel(context.Context, string) (api.State, error) {
+	r.setOutbox()
+	return api.Cancelled, nil
+}
+
+func TestCancellingTheRestOfAnUnfollowSaysThatItStands(t *testing.T) {
+	peer := &followingPeer{outboxPeer: withOutbox()}
+	peer.identities[0].Key = strings.Repeat("1", 64)
+	peer.list.Store(&api.Follows{Keys: []string{stranger}})
+	peer.setAnswer("storm", api.Answer[api.Post]{Results: postsOf("storm")})
+	page := open(t, serve(t, httpapi.Config{Peer: removingPeer{peer}}).PageURL()+"&posts=storm")
+	page.sees("#results .follow-key", "Unfollow")
+	page.click("#results .follow-key")
+	page.click("#open-pending")
+	page.until(`/No longer following/.test(document.querySelector("#pending").textContent) ||
+		document.querySelector("#activity .badge").textContent === "saved"`)
+	page.want(`document.querySelector("#activity .badge").textContent === "pending"`)
+	page.click("#pending button")
+	page.sees("#activity", "stay off the list")
 }

@@ -141,7 +141,7 @@ async function setFollowed(identity, key, wanted) {
 }
 
 /** The peer knows a delete's labels only once it has found the record. @param {import("./outbox.js").Write} write */
-const mayBeOfFollows = ({ kind, text, labels }) => labels?.includes("has:follows") ?? (kind === "delete" && !text);
+const mayBeOfFollows = ({ kind, text, labels }) => labels?.some((label) => /^has:(?:un)?follows$/.test(label)) ?? (kind === "delete" && !text);
 
 /** The peer plans the change, and the page signs its writes. @param {string} as @param {string} key @param {boolean} wanted */
 async function signChange(as, key, wanted) {

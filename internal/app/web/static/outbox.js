@@ -30,6 +30,9 @@ export function nameWrites(ids, name) {
 const lists = { "has:follows": "A change to whom you follow", "has:mutes": "A change to your public list of mutes" };
 Object.assign(lists, { "has:unfollows": lists["has:follows"], "has:unmutes": lists["has:mutes"] });
 
+/** Says that a write only keeps earlier changes from undoing an unfollow or an unmute. @param {Write} write */
+export const guardsRemoval = ({ kind, text, labels = [] }) => kind === "post" && !text && labels.some((label) => /^has:un(?:follows|mutes)$/.test(label));
+
 /** What a write to a list is for, or nothing for another write. @param {Write} write @returns {string | undefined} */
 export const listChangeOf = ({ id, labels = [] }) => new Map(kept("write-names")).get(id) ?? labels.map((label) => lists[label]).find(Boolean);
 

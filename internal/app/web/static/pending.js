@@ -6,7 +6,7 @@ import { noteCancelledDelete } from "./deleted.js";
 import { arrange, button, byId, count, element, isolated, setText, showError, unlessDoubled } from "./dom.js";
 import { keep, kept } from "./kept.js";
 import { fingerprint } from "./names.js";
-import { allPending, listChangeOf, loadPending, pendingWrites, postOf } from "./outbox.js";
+import { allPending, guardsRemoval, listChangeOf, loadPending, pendingWrites, postOf } from "./outbox.js";
 import { editButton } from "./profile.js";
 
 const kinds = { post: "Post", edit: "Edit", delete: "Delete", profile: "Profile", purge: "Deletes" };
@@ -124,12 +124,14 @@ const cancelNotes = {
   edit: "The post stays as it was.",
   delete: "The post stays.",
   profile: "This change will not be made.",
+  guard: "Those whom you took off stay off the list. But an import, or an earlier change that another device has yet to send, can put them back.",
   purge: "It has stopped. The posts that it had reached stay deleted.",
 };
 
 function tellOfCancel(write, state) {
   const line = lineFor(write);
   if (state === "recalled") return line.show("cancelled", "This peer has stopped waiting. If the post ever comes, the network still deletes it.");
+  if (state !== "pending" && guardsRemoval(write)) return line.show("cancelled", cancelNotes.guard);
   if (state !== "pending") return line.show("cancelled", cancelNotes[listChangeOf(write) ? "profile" : write.kind]);
   line.show("pending", `It had partly gone out, so others may read it until its delete is saved. ${pendingNote}`);
   line.whilePending(async () => {
