@@ -424,3 +424,7 @@ And do edits, follows and loose searches keep the promises where the flare is on
 ## 100,000 peers after the cure for mimics
 
 **Question.** On a new seed and without edits, are the audit's first searches for the commonest words whole now? Do gates whose checks are rationed still admit their honest authors under the storm's floods?
+
+## 100,000 peers with edits, and four first lanes
+
+**Question.** With seed 9741 and edits again, do the flare's first lanes still collapse if there are four of them? Only this size has that flare beside ordinary load.

@@ -94,3 +94,18 @@ func TestAHomeGivesAFlareSixteenLanesWithinHalfASecond(t *testing.T) {
 		t.Errorf("it calls for %d", lanes.Width)
 	}
 }
+
+// Each delete goes to a lane under every width that its epoch has had, so the first must not be narrow.
+func TestAFlareAtAHomeThatIsShortOfUploadBeginsWithFourLanes(t *testing.T) {
+	const rate = 1500
+	w, fellow, now := handover.Heat{Limits: limits}, handover.Heat{Limits: limits}, time.Unix(1e9, 0)
+	for hot := false; !hot; {
+		now = now.Add(time.Second / rate)
+		post := wire.RefOf(posting.FirstAt(posting.OrderAt(now)), posting.Sum{})
+		fellow.Note(post, false, now)
+		hot = w.Note(post, true, now)
+	}
+	if lanes, _ := w.Flare(nil, now); lanes.Width != 4 || !fellow.CallsFor(lanes, nil, now) {
+		t.Errorf("it calls for %d, and its fellow agrees: %t", lanes.Width, fellow.CallsFor(lanes, nil, now))
+	}
+}
