@@ -8,6 +8,8 @@ const (
 	// mostBorrowed is how far a peer's own searches may run ahead of the budget. Half of the budget goes to repay
 	// that, so that the rest is never held up by the ceiling.
 	mostBorrowed, repaidShare = 5 * time.Second, 0.5
+	// urgentlyBorrowed still fits under the ceiling beside a whole budget and the common bursts.
+	urgentlyBorrowed = 1200 * ms
 )
 
 // credit is what each share may send, in bytes. The budget flows to the shares that are not full, by their
@@ -116,9 +118,9 @@ func (c *credit) spend(s Share, bytes float64) {
 	c.spent[s] += bytes - fromPool - fromReserve
 }
 
-// borrow reports whether bytes can be had ahead of the budget, and takes them.
-func (c *credit) borrow(bytes float64) bool {
-	if c.borrowed+bytes > c.bytesPerSecond*mostBorrowed.Seconds() {
+// borrow reports whether bytes can be had within some time ahead of the budget, and takes them.
+func (c *credit) borrow(bytes float64, most time.Duration) bool {
+	if c.borrowed+bytes > c.bytesPerSecond*most.Seconds() {
 		return false
 	}
 	c.borrowed += bytes

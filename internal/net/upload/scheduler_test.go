@@ -295,6 +295,23 @@ func TestASearchBorrowsBesideABacklogButNotBesideReaders(t *testing.T) {
 	}
 }
 
+func TestAnUrgentSearchBorrowsALittleBesideReaders(t *testing.T) {
+	p := newPeer()
+	for range 2000 {
+		for i := range uint64(2) {
+			p.answer("other", Work{Share: Pages, Sender: uint64(p.now) + i, Bytes: 1000})
+		}
+		p.pass(10 * time.Millisecond)
+	}
+	p.Urge(p.now + time.Second)
+	for range 300 {
+		p.call("read", Asking, 1000)
+	}
+	if sent := p.sent["read"]; sent < testRate || sent > 3*testRate/2 || p.ceiling.wait(p.now, Pages) > 0 {
+		t.Errorf("it sent %d bytes at once, and readers wait for %v", sent, p.ceiling.wait(p.now, Pages))
+	}
+}
+
 func TestReadersPayForASearchOnlyOnceTheCeilingIsNear(t *testing.T) {
 	p := newPeer()
 	for range 200 {

@@ -5,8 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/base/async"
 	"github.com/murmur-search/murmur/internal/base/peerid"
+	"github.com/murmur-search/murmur/internal/client/search"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/hot/vote"
@@ -17,9 +19,9 @@ import (
 // ownVote is a holder's latest search for a topic, which serves all roots for half a tick. One that took long serves
 // for as long again, or the holder would search without a pause, and never have the upload to be quick.
 type ownVote struct {
-	mu    sync.Mutex
-	page  *relayPage
-	begun time.Time
+	mu           sync.Mutex
+	page         *relayPage
+	asked, begun time.Time
 	// took is 0 unless it found something.
 	took time.Duration
 	// done is open while it searches.
@@ -32,12 +34,22 @@ func (own *ownVote) standsIn() bool {
 	return own.took > oneWave && hot.Age(own.page.AsOf) < hot.MaxAge-ampleLife
 }
 
+// outlastsSilence reports whether the last vote has found no new post, and a root would still settle for it.
+func (own *ownVote) outlastsSilence(networkNow time.Time) bool {
+	p := own.page
+	return p.isSigned() && len(p.Matches) >= api.DefaultLimit && networkNow.Sub(p.Matches[0].ID.Time()) > hot.MaxAge &&
+		hot.Age(p.AsOf) < hot.MaxAge-ampleLife
+}
+
 // ownPage returns what this holder's own search finds, or nil. It has its vote, unless the search was in doubt.
 func (r *Relay) ownPage(ctx context.Context, t *topic) *relayPage {
 	own := &t.own
 	own.mu.Lock()
-	t.inDemand.Store(hot.Age(own.begun) < idleTicks*hot.Tick)
-	if own.done == nil && hot.Age(own.begun) >= max(oneWave, 2*own.took) {
+	t.inDemand.Store(hot.Age(own.asked) < idleTicks*hot.Tick || r.isPlainWithLanes(t))
+	own.asked = time.Now()
+	// Such a vote may borrow, so one in each tick would take half of the budget from writes.
+	rests := r.isPlainWithLanes(t) && own.outlastsSilence(r.Verifier.Now()) && r.Endpoint.ShortItself()
+	if own.done == nil && hot.Age(own.begun) >= max(oneWave, 2*own.took) && !rests {
 		own.begun, own.done = time.Now(), make(chan struct{})
 		held := own.page.worthHolding(r.Verifier.Now())
 		r.workers.Go(func() {
@@ -59,7 +71,16 @@ func (r *Relay) ownPage(ctx context.Context, t *topic) *relayPage {
 	return own.page
 }
 
+// isPlainWithLanes reports whether a topic is the usual page of a term that has been hot, which no stranger can feign.
+// Its vote reads every lane, and is the only way to that page for a crowd.
+func (r *Relay) isPlainWithLanes(t *topic) bool {
+	return t.claim(true) == forPlain && len(r.Notices.Lanes(t.home.Home)) > 0
+}
+
 func (r *Relay) searchAndVote(t *topic, held []*posting.Record) *relayPage {
+	if r.isPlainWithLanes(t) {
+		r.Endpoint.UrgeSearches(search.Deadline)
+	}
 	order := r.commission(t)
 	order.Held = held
 	report := r.Reader.Commissioned(r.ctx, order)

@@ -45,7 +45,7 @@ So they now count only until they leave it (`upload/ceiling.go`). A peer that ha
 **Cost.** A vote that is quick takes more from the home's other readers meanwhile. Of 120 queries with old dates, 43 lacked their post where 27 had, and with 64 lanes 70 where 41 had.
 A peer that borrows repays with half of its budget, so its posts and copies wait for up to 3.5 s longer.
 
-**Left.** Work that cannot wait still ends borrowing at 71%, vital repair included. The one first page of the last row is not traced.
+**Left.** Work that cannot wait still ended borrowing at 71%, which [a later run showed](busy-holders-cannot-vote.md). The one first page of the last row is not traced.
 Many answers had the word's newest post and lacked the next, so some vote seems to have ended between the two. We did not find why.
 
 ## What failed
