@@ -2,21 +2,26 @@ package node
 
 import (
 	"errors"
+	"log/slog"
 	"time"
 )
 
 // slowStop is how long a part may take to stop before the log names it.
 const slowStop = 10 * time.Second
 
+// StopPart calls closePart, and names the part in the log if that is slow.
+func StopPart(log *slog.Logger, part string, closePart func()) {
+	defer time.AfterFunc(slowStop, func() { log.Warn("the stop is still waiting", "for", part) }).Stop()
+	closePart()
+}
+
 // stop closes the parts that were made, each before those that it uses.
 func (n *Node) stop() error {
 	var errs []error
 	stop := func(part string, isMade bool, closePart func()) {
-		if !isMade {
-			return
+		if isMade {
+			StopPart(n.cfg.Log, part, closePart)
 		}
-		defer time.AfterFunc(slowStop, func() { n.cfg.Log.Warn("the stop is still waiting", "for", part) }).Stop()
-		closePart()
 	}
 	endpoint, overlay := n.client.Endpoint, n.client.Overlay
 	stop("socket", endpoint == nil, func() { errs = append(errs, n.cfg.Conn.Close()) })

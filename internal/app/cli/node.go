@@ -122,7 +122,8 @@ func (f *nodeFlags) run(cmd *cobra.Command) error {
 	case <-ctx.Done():
 	case <-server.Done():
 	}
-	err = errors.Join(server.Close(), peer.Shutdown(attached))
+	node.StopPart(log, "API and its address file", func() { err = server.Close() })
+	err = errors.Join(err, peer.Shutdown(attached))
 	log.Info("peer stopped")
 	return err
 }
