@@ -35,6 +35,9 @@ By the peer's own count, the check that found it now has 2.2 s for its slowest a
 **Still open.** The HTTP server needs a third of a millisecond to read a request of 70 kB before any of the peer's code sees it, and Go's scheduler has no priorities.
 So enough callers always fill the core, as on any starved machine. Sixteen searches that begin together also end together, and the last of them is late. A smaller room would lessen that, and refuse an app with a few users.
 
+**Tried: room for one.** With a single long search under way, and every other refused undecoded, three runs on four cores of a busy machine still had a reply of 2.0 to 2.3 s, among 600 or 1,200 callers.
+So it refuses far more and is still late. It was not kept.
+
 **Cost.** A seventeenth search among 1,000 authors gets a 503, in a cut too, and even if it has a word and would have been quick. Query strings of up to 8 KiB, about 100 authors, are never refused for their size.
 With no upload limit, more than four searches among hundreds of authors wait for each other, where sixteen did not.
 

@@ -76,3 +76,13 @@ But an honest busy range looks the same after a nap, and what writers send is it
 
 **The next to try** is a window. The flood is dear because each record reaches one replica, and an honest one reaches three or five. A replica sees that in its fellows' logs, a beat later.
 It would take only so many records that no two fellows have listed yet, and halve that number while they grow old. A fixed number will not do: by arithmetic, one that keeps this flood's leases holds an honest range to about 100 posts a second.
+
+**Tried again: the profiles' pace for everything.** This time it held whenever the replica was short of upload, whatever its lease, for any record that it lacked. That is a change of two lines.
+
+| On seeds 1 to 3 | Result |
+|---|---|
+| The flood, in five tries each | Three replicas had leases for 10 s of 10 in 14 runs, and for 8 s in one |
+| `TestABusySetThatLosesTwoReplicasGoesOnSaving` | Failed on all: 9, 19 and 3 of the last 600 posts were saved at once |
+| `TestABusyRangeGoesOnSavingAfterThreeNaps` | Failed on all: about 1,750 posts were pending, and 83 to 259 were saved in the last 20 s |
+
+It was not kept. It trades an attack for an ordinary fault, since an honest busy range is short of upload too. No rule that looks only at a replica's own load tells them apart.
