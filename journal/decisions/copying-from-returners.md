@@ -35,6 +35,7 @@ So a replica now restores the shards that it has copied, two minutes later. That
 - Three members can take posts past the rate in any range, with no day away. So can one that was on a side with two who are gone. `TestKnownBugThreeMembersBringAPostThatWasNeverAdmitted` shows it.
   They can keep a range flagged by bringing ever more. A post [cannot carry its admission](../bugs/hostile-peers/posts-without-admission.md), which would end that.
 - If all returners die while they are copied, the flag ends after 30 to 45 minutes, or at the replica's restart. It was a day. A lasting mark there would be the first option again.
+  `TestKnownBugThreeReturnersThatBreakOffKeepARangeFlagged` shows the flag, and `TestKnownBugThePostsOfReturnersThatDieWhileTheyAreCopiedAreLackingWithNoFlag` its end, with 90 of 300 posts.
 
 ## What no design can tell apart
 

@@ -43,3 +43,5 @@ A post of twelve words, just after a move to 3 s, in virtual time. Four round tr
 
 A failed first round is dear, since a retry asks the author's shard first and looks nothing up ahead. So was a period that ended under the claim (30.1 s), which now only claims again.
 Two runs in 40 took 33 s. A lookup's request was given 4 s, which left no time to resend it.
+
+**Open.** `TestKnownBugNothingIsSavedAtARoundTripOfFiveSeconds` shows what the 4 s cost.

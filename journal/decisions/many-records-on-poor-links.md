@@ -26,3 +26,4 @@ The stream gives the newest 200 to 400 posts, and says `skipped` for the rest.
 
 **Tests.** `TestManyPostsAreCaughtUpWithExportedAndLeftOnAPoorLink`, `TestALongListOfMutesIsPublishedAndWithdrawnOnAPoorLink` and `TestAnImportEndsAndIsTakenBackOnAPoorLink`.
 They have these sizes with `MURMUR_TEST_FULL_SIZE=1`, and then take seven minutes of processor time.
+`TestKnownBugAPurgeOnAThinLinkTakesSecondsForEachLongPost` is expected to fail: 30 such posts take about three minutes.

@@ -32,7 +32,7 @@ counts so, and only if no witness denies it. A holder that is too busy to answer
 
 **Missed.** An independent, model-run test then lost 60 posts with no liar. In a network of three, a stand-in signed while a member was off, and had left when that came back.
 The member had a history, so it passed the offer over and denied it to every newcomer. Removing the rule for absentees had gone too far. A replica with a break now denies nothing,
-and believes two holders unless a witness denies it (`TestAHandoverOutlivesTheStandInThatSignedIt`). Two liars gain an invention only if every honest holder has had a break too.
+and believes two holders unless a witness denies it (`TestAHandoverOutlivesTheStandInThatSignedIt`). Two liars gain an invention only if every honest holder has had a break too (`TestKnownBugTwoReplicasInventAHandoverForHoldersThatWereAway`).
 
 The same test then had two stand-ins sign and crash, which leaves one holder (`TestAHandoverOutlivesTwoStandInsThatSignedIt`). Nothing tells that from one liar with two spare keys.
 Believing it everywhere would let each hostile replica scatter its words after a split, which gives every peer a break. But a larger side has standbys, of which several survive two crashes. So one signer is believed only among up to 24 members.

@@ -168,3 +168,39 @@ func TestKnownBugThreeReplicasOfOneRangeKeepAllWordsFlaggedAfterAnUpgrade(t *tes
 		knownbug.Always(w.T, func() error { return awaitMigration(w, "ferry", func() {}) })
 	})
 }
+
+// The last holders of the author's shard have missed the delete, and all that have it miss the upgrade.
+func TestADeleteThatReturnsFromALossReachesItsPostsLateTerms(t *testing.T) {
+	for _, stale := range []int{2, 3} { // fewer than three take a post there by loans
+		t.Run(fmt.Sprint(stale), func(t *testing.T) {
+			simulate(t, 30, func(w *world) {
+				w.rules.Rate, w.rules.Period = 4, time.Minute
+				isShown := func(term string) bool {
+					found, _ := w.search(w.reader, term)
+					return len(found) > 0
+				}
+				key, post := (&shard.Entry{Shard: w.writersShard(), Record: w.plantFirstRelease(0, 1)[0]}).Encode()
+				near := w.from(w.writersShard().Home)
+				away, rest := near[:overlay.RoutePeers-stale], near[overlay.RoutePeers-stale:]
+				for _, d := range rest[:stale] {
+					w.check(d.store.Update(func(tx store.Writer) error { return tx.Put(store.Postings, key[:], post) }))
+				}
+				setState(away, simnet.Asleep)
+				w.start()
+				time.Sleep(2 * time.Minute)
+				for _, d := range rest {
+					w.check(d.AcceptLoss(w.ctx))
+				}
+				for began := time.Now(); !isShown("obrien"); time.Sleep(due) {
+					if time.Since(began) > 5*time.Minute {
+						w.Fatal("the post has not gained its late terms")
+					}
+				}
+				setState(away, simnet.Awake)
+				if time.Sleep(2 * time.Minute); isShown("obrien") || isShown("#web3") {
+					w.Error("a late term still shows the deleted post")
+				}
+			})
+		})
+	}
+}

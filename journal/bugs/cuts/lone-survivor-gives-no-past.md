@@ -17,3 +17,4 @@ Of 36 seeds, 7 left a range stuck. Three of those now recover within 30 s. In th
 **What is left.** A lone survivor that lists strangers is still ignored. To believe it would let one liar stop a range whose holders only nap.
 
 **Test.** `TestNewReplicasTakeThePastOfALoneSurvivor`, `TestAReformedSetTakesOnStrangersOnlyFromThree` and `TestTwoStandbysCannotStopAFencedRange`.
+Two liars are still believed where nobody else has a past: `TestKnownBugTwoVotersSecondEachOthersInventedSet`.

@@ -25,3 +25,5 @@ The first holds for any vote that is in doubt, and so for copies and for newcome
 A crash in the seconds between a sleeper's borrowing and its enrolling can still cut off three or five members. Both end when the crashed return or are retired.
 
 **Tests.** `TestReturnersDoNotCutOffANetworkThatHasLostMembersMeanwhile` and `TestSleepersKeepTheirBaselineWhileALenderRestsOnIt`. `model/standing.pml` has the three rules.
+`TestKnownBugCrashesJustAfterSleepersReturnCutOffThreeOfFive` is expected to fail. We moved the crashes second by second over the 40 s after the return, for eight sequences among three and five members on two seeds.
+Only crashes in the first 4 s cut off a network that bore them at other times.

@@ -58,3 +58,8 @@ Each mover does get the other's calls, and calls it at the right address. So we 
 
 The first shows that the path is there, and is no fix. An ordinary mover looks the same, with the addresses the other way round, and would be answered at the dead one.
 Either form also lets a key have its answers sent to another address than its packets' source. Neither was kept. A new port would get a new entry, but every forwarded port is for the old one. That was not built.
+
+## Writes wait for the turns
+
+**Open.** Three of five members that move at once take their new places one by one, and a post waits 25 s or more meanwhile (`TestKnownBugWritesWaitWhileMostMembersTakeNewPlaces`).
+A mover that still holds its copies might skip its turn. That has not been tried.

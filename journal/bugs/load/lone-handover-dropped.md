@@ -25,3 +25,6 @@ A lone offer now causes a question, until 256 of a neighbour's have gone unsigne
 A post that is deleted later stays on the child's disks, though no answer shows it.
 
 **Test.** That test in its first form, `TestThePostsOfAHandoverThatOneHolderHasAreFlaggedAndThenFound`, `TestAHolderThatSignsItsInventionFlagsAWordOnlyForAWhile`, and `dispute_test.go` in `replica/handover`.
+
+Expected to fail: `TestKnownBugOneHolderFlagsAWordBySigningItsInvention` for the cost, and `TestKnownBugALoneHandoversPostsAreLackingOnceItsFlagHasEnded`.
+In that one the children cannot be read for twelve minutes, and a whole answer then has 0 of 15 posts. The two are one limit seen from both sides, so a cure of either makes the other worse.

@@ -26,7 +26,8 @@ Meanwhile a newcomer flags its words for its first seconds, and offers the cards
 **Left.**
 
 - Three hostile replicas of one range keep every word flagged. They say what honest ones with much to do would, and a time limit would turn slow work into a silent gap.
-- A holder of a lost range takes the posts that it has to their late terms. If an earlier release deleted one, and only the missing had that tombstone, their return does not bring it to the late term. This was read in the code, and not run.
+- A holder of a lost range takes the posts that it has to their late terms. If an earlier release deleted one, and only the missing had that tombstone, their return does not bring it to the late term. That was read in the code, and a test did not bear it out.
+  With two or three stale holders the post did gain its late terms, and was gone from them within two minutes of the return, on ten seeds (`TestADeleteThatReturnsFromALossReachesItsPostsLateTerms`).
 - Five neighbours of twelve missed an upgrade, were retired and accepted as lost, and returned. Every gap ended within 20 s in 13 runs of 17. In four, gaps still stood after 60 or 150 s.
   In the one that was probed, a range kept its own loss, so words were right to name it. That is [fixed](../cuts/gap-outlasts-all-returns.md).
 - The walk past a `lost` gap, which takes a day to arise, shares its code with `accepted` and has no test.
