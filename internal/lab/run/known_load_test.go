@@ -111,3 +111,13 @@ func overOnePercentFlagged(answers report.Answers) error {
 	}
 	return nil
 }
+
+// Each author's shard takes a lookup and a read, and a reader's upload has no room for 300 of those in time.
+func TestKnownBugAFirstSearchForManyAuthorsIsFlagged(t *testing.T) {
+	knownbug.InOneOf(t, 3, func(t *testing.T) error {
+		r := judge(t, "calm", "seed=1", "peers=320", "links=storm", "cold=on", "data=5", "for=3s", "load=0.5",
+			"authors-alone=100%", "followed=300", "warmup=2s", "settle=1s")
+		expectOnlyLateWrites(t, r)
+		return overOnePercentFlagged(r.Answers)
+	})
+}

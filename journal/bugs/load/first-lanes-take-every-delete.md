@@ -20,7 +20,8 @@ The estimates are good to about 200 ranges, so the third row is a guess.
 A flare from a standing start first gets a few lanes, and then 32. The first few then take every delete and edit of that epoch: about 350 a second here, where a lane is meant for 60 writes. With two, each had four times that.
 Their replicas lose their leases, and the writers' retries keep them down. A delete that meets no post in its lane also goes on to the home, which probably explains the last row.
 
-Deletes alone, at 5% of posts, give the same lanes 75 more writes a second. That may be why 33 writes waited for one lane of "the" on 400,000 peers. It lasts for the epoch of 18 minutes in which a term is widened.
+Deletes alone, at 5% of posts, give the same lanes 75 more writes a second. That is probably why 33 writes waited for one lane of "the" on 400,000 peers: their range was 192,865, and its lane 2 lies at about 192,916, in an epoch that had begun in the warm-up.
+Those writers paused for 10 to 20 s, as they do for swamped replicas. A shorter pause was not tried, since it would add to that lane's load. It lasts for the epoch of 18 minutes in which a term is widened.
 
 **Why two.** A home that is short of upload, as a flare's readers make it, calls for lanes after 30 posts. It divides them by at least half a second, so 1,500 a second passed for about 60. A test of that rule alone gave two lanes, which are the two that collapsed.
 

@@ -19,4 +19,15 @@ Gists made no clear difference, and were left out.
 
 **What is left.** In the bad runs nearly every search of the last three seconds is flagged. In the one run whose polls were traced, only four or five holders voted, and the roots' last polls got too few votes. That is the test's known bug.
 
+**Tried later: roots borrow for their polls,** as [busy holders do](busy-holders-cannot-vote.md) for their votes. In a trace of seed 4, roots had four votes and no page, since nobody had sent the records.
+Their requests for those were refused by the holders, or ran out of time in their own queues. Later the holders' own searches were in doubt too.
+These many of about 2,050 answers were flagged, in one run each. That is no gain, so it was not kept. Probably the four holders that are awake have no more upload to give.
+
+| Seed | 1 | 2 | 3 | 4 | 6 | 7 | All |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| As it is | 66 | 276 | 341 | 433 | 119 | 158 | 1,393 |
+| Roots borrow | 55 | 262 | 90 | 543 | 174 | 218 | 1,342 |
+
+Seed 5 flagged two thirds of its answers, though none lacked a post. That was not traced.
+
 **Tests.** That one, and the transcript with `held` in `internal/search/testdata/reads/relays.txt`.
