@@ -222,9 +222,12 @@ func (a *Account) ownPosts(author posting.Key) ([]posting.ID, error) {
 // deleteOwn returns nil once this peer's posts are gone, and every delete of the purge is saved.
 func (r *purgeRun) deleteOwn(ctx context.Context) error {
 	// No replica takes the tombstone of a post that is dated ahead, so those that may be are only cancelled.
+	// So are removals, which show nothing, and whose tombstones would each wait for a slot.
 	past := posting.OrderAt(r.account.clock.Past())
-	mayLieAhead := func(id posting.ID) bool { return r.covers(id) && id.Order() > past }
-	if err := r.account.publisher.CancelUnsentOf(r.Author, mayLieAhead); err != nil {
+	needsNoDelete := func(post *posting.Record) bool {
+		return r.covers(post.ID) && (post.ID.Order() > past || posting.RemovesFrom(post.Text, post.Labels) != "")
+	}
+	if err := r.account.publisher.CancelUnsentOf(r.Author, needsNoDelete); err != nil {
 		return err
 	}
 	own, err := r.account.ownPosts(r.Author)

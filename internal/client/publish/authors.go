@@ -74,11 +74,17 @@ func (p *Publisher) UnsettledPosts(author posting.Key) (ids []posting.ID, err er
 }
 
 // CancelUnsentOf cancels some of the author's unsent posts.
-func (p *Publisher) CancelUnsentOf(author posting.Key, which func(posting.ID) bool) error {
-	ids, err := p.UnsettledPosts(author)
-	for _, id := range ids {
-		if which(id) {
-			err = errors.Join(err, p.CancelUnsent(id))
+func (p *Publisher) CancelUnsentOf(author posting.Key, which func(*posting.Record) bool) error {
+	var posts []*posting.Record
+	err := p.ownTasks(nil, func(_ []byte, _ task, record *posting.Record) bool {
+		if record.Author == author && record.Kind == posting.Post {
+			posts = append(posts, record)
+		}
+		return true
+	})
+	for _, post := range posts {
+		if which(post) {
+			err = errors.Join(err, p.CancelUnsent(post.ID))
 		}
 	}
 	return err

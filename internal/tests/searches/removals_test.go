@@ -124,6 +124,24 @@ func TestTwoPendingUnmutesBothEndAPackThatHasArrivedMeanwhile(t *testing.T) {
 	})
 }
 
+func TestAPurgeWaitsForNoSlotOfAnUnfollow(t *testing.T) {
+	InWorld(t, 6, 2, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		NextPeriod()
+		Must(phone.SetFollowed(w.Ctx, "", pest(0), true))
+		w.Save(phone, api.Draft{Text: "ferry"})
+		if state := Must(phone.SetFollowed(w.Ctx, "", pest(0), false)).State; state != api.Pending {
+			t.Fatalf("the unfollow is %s", state)
+		}
+		Must(phone.DeletePosts(w.Ctx, api.Purge{All: true}))
+		time.Sleep(2 * Due)
+		if pending := Must(phone.Pending(w.Ctx)); len(pending) > 0 {
+			t.Errorf("pending: %+v", pending)
+		}
+		expectFollowed(w, phone)
+	})
+}
+
 func TestTheRateRefusesNoUnfollow(t *testing.T) {
 	InWorld(t, 6, 2, func(t *testing.T, w *World) {
 		phone := w.Phone()

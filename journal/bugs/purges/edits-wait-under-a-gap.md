@@ -16,4 +16,4 @@
 
 **Cost.** A confirmed edit of a post whose delete is hidden shows until the holders return.
 
-**Tests.** `TestAnEditOfAPostThatIsOutOfReachIsHeldUntilItIsConfirmed` and `TestAnEditOfAPostThatWasOutOfReachYieldsToItsDelete`. The schedule above has not been run again.
+**Tests.** `TestAnEditOfAPostThatIsOutOfReachIsHeldUntilItIsConfirmed` and `TestAnEditOfAPostThatWasOutOfReachYieldsToItsDelete`. The schedule above now leaves one edit pending, held for the `flag`. It still fails its audit for that, since the lab's members confirm no edit.
