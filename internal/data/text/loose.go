@@ -35,7 +35,7 @@ func Loosen(query, tag string) string {
 	if !parses(query) {
 		return query // its own error is the clearest
 	}
-	if grouped := groupLists(query); parses(grouped) {
+	if grouped := groupLists(query); mayReplace(grouped, query) {
 		query = grouped
 	}
 	pieces := cutPieces(query)
@@ -64,7 +64,7 @@ func withMoreForms(query string, words []wantedWord, tags []string) []wantedWord
 		for i, w := range words {
 			grown[i].forms = slices.Concat(w.forms, more[i][:min(most, len(more[i]), MaxAlternatives-1-len(w.forms))])
 		}
-		if parses(spellOut(query, grown)) {
+		if mayReplace(spellOut(query, grown), query) {
 			return grown
 		}
 	}
@@ -74,6 +74,18 @@ func withMoreForms(query string, words []wantedWord, tags []string) []wantedWord
 func parses(query string) bool {
 	_, err := ParseSearch(query)
 	return err == nil
+}
+
+// mayReplace reports whether a looser query is within the limits, and its forms take no room from the other's spellings.
+func mayReplace(looser, query string) bool {
+	return parses(looser) && (!losesSpellings(looser) || losesSpellings(query))
+}
+
+// losesSpellings reports whether ParseSearch must take a query's words as they are typed.
+func losesSpellings(query string) bool {
+	g := &grouper{pieces: cutPieces(query)}
+	g.all(false)
+	return g.tooMany
 }
 
 // formsOfJoined is formsOf for a word that may have hyphens. Its last part takes the endings.

@@ -105,6 +105,8 @@ func FuzzALooseSearchFindsWhatTheExactOneDoes(f *testing.F) {
 	f.Add("مطار ǅungle İller", "tr", "المطار džungle iller")
 	f.Add("¿cats? OR dogs, birds.,fish", "es", "dogs fish birds")
 	f.Add("cats OR dogs,check-in OR (a,b)", "", "dogs check in")
+	f.Add("bücher.example check-in e-mail", "", "check-in by e-mail at xn--bcher-kva.example")
+	f.Add("⻑崎 check-in e-mail", "", "長崎 check-in e-mail")
 	f.Fuzz(func(t *testing.T, typed, tag, post string) {
 		exact, err := ParseSearch(typed)
 		loose, looseErr := ParseSearch(Loosen(typed, tag))
