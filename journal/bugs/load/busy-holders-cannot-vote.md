@@ -5,10 +5,12 @@
 **How it showed.** That run had a backlog of 14,000 writes, and its audit's first pages for those words lacked posts. Nearly every vote on the 16 lanes of "the" ran to its deadline with no result.
 Its requests waited for up to 4 s in its own queue, and it had borrowed nothing. The votes on the six lanes of "and" showed [the disputes of mimics](mimics-stop-votes-on-silent-lanes.md) too.
 
+A second run had no edits and no backlog, and the cure for mimics (seed 9811). "the" was then whole, with votes of 0.5 to 1 s. But eight answers for "a" lacked a post: most votes on its 12 lanes ran out of time in their proofs, with the same queues and no debt.
+
 ## Causes
 
 **1. A busy peer could not borrow.** [The earlier cure](backlog-stops-votes-on-silent-lanes.md) left that for work which cannot wait. A search then has its weight, which gave 10 to 15 kB a second, and 16 lanes with their proofs take about 60 kB.
-That it was writes which filled those holders' upload is inferred from the backlog.
+That it was writes which filled those holders' upload is inferred from the backlog. In the second run we do not know what did.
 
 **2. A slow vote's next one counted as a stranger's new topic.** A topic was in demand if its last vote had *begun* within two ticks, but a slow vote rests for longer than that.
 A peer that is short of upload reads nothing for a new topic. So the search ended within a millisecond, and its empty vote replaced the good one. The first vote after a silence could end so too.
@@ -26,6 +28,7 @@ None does on seeds 1 to 6, nor in twelve more seconds of that crowd. A vote take
 
 **Cost.** By calculation, a busy holder gives such votes about a sixth of its upload with 16 lanes, and a third with 32. Its own searches may borrow meanwhile too. The first post after a silence shows up to 3 s later.
 
-**Left.** A vote on over about 40 lanes with proofs needs more than a busy holder may borrow. Queries with dates still need upload of the home and of every lane, and 42 of that audit's lacked their post.
+**Left.** By calculation, a vote on 32 lanes that all owe proofs takes 165 kB, which is about all that a busy holder can send in time. It asks all seven holders of a lane for those, where five would mostly do.
+Queries with dates still need upload of the home and of every lane, and 42 of that audit's lacked their post.
 
 **Rejected on paper.** To pay from the share for relays would leave nothing for the answers to the roots' polls.

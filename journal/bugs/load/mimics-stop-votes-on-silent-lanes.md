@@ -1,6 +1,6 @@
 # Mimics of a silent word's newest posts kept its holders from voting
 
-**Fixed** in small networks. **Found by** the audits of storms on 100,000 and 400,000 peers (seeds 9741 and 9731), after [three](first-searches-after-a-silence.md) [other](crowd-outruns-votes-on-silent-lanes.md) [cures](backlog-stops-votes-on-silent-lanes.md).
+**Fixed.** A later run of 100,000 peers had "the" whole, and [a second cause](busy-holders-cannot-vote.md) for "a". **Found by** the audits of storms on 100,000 and 400,000 peers (seeds 9741 and 9731), after [three](first-searches-after-a-silence.md) [other](crowd-outruns-votes-on-silent-lanes.md) [cures](backlog-stops-votes-on-silent-lanes.md).
 
 **How it showed.** 14 and 50 first pages of "the" were flagged and lacked its newest post, 56 s after the traffic. Each relay held its reader's call for 0.9 s, and then had no proven page.
 By the word's share of searches, the two audits ask for about 12 and 50 such pages. So nearly all had failed, which no slow vote would explain: among 100,000 peers the word has only about eight lanes.
