@@ -109,5 +109,7 @@ func (o *Overlay) takeFarewell(ctx context.Context, f *standing.Farewell) standi
 		}
 	}
 	collect(ctx)
-	return f.Verdict()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.baseline().Judge(f, o.now())
 }

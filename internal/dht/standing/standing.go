@@ -136,6 +136,9 @@ type State struct {
 	deadlockedAt *time.Duration
 
 	peak peak
+	// caller is the last peer outside the table to have asked for a vote, and calledAt is when, on the lease clock.
+	caller   Member
+	calledAt time.Duration
 	// stopping is the Unix time in milliseconds at which it began to stop, or 0.
 	stopping int64
 }

@@ -123,6 +123,9 @@ func (s *State) NoteFarewell(of Member, now Time) {
 	if st := s.find(of); st != nil {
 		st.farewellAt = now.Elapsed
 	}
+	if of == s.caller {
+		s.calledAt = 0
+	}
 }
 
 // hasLeft reports whether the member's silence is explained. One that waits to stop says farewell again and again.
@@ -140,6 +143,18 @@ func (s *State) MostAreStopping(now Time) bool {
 		staying += btoi(st.listed && !stops)
 	}
 	return judge(staying, listed) == CutOff
+}
+
+// Judge gives a farewell's verdict. A newcomer that is preparing to join is none of its voters, but shows that the
+// network is not being shut down. The others may be able to spare this peer once that has joined.
+func (s *State) Judge(f *Farewell, now Time) Verdict {
+	hasCalled := s.calledAt != 0 && now.Elapsed-s.calledAt < lately
+	isVoter := slices.ContainsFunc(f.voters, func(v voter) bool { return v.Member == s.caller })
+	verdict := f.Verdict()
+	if verdict == InVain && f.level == Whole && hasCalled && !isVoter {
+		return Needed
+	}
+	return verdict
 }
 
 // EndFarewell notes that the peer is no longer stopping.

@@ -153,6 +153,9 @@ func (s *State) Vote(asker Member, motions []Motion, now Time) Vote {
 			st.votedAt = now.Running
 		}
 	}
+	if v.Seat == Out {
+		s.caller, s.calledAt = asker, now.Elapsed
+	}
 	s.describeBaseline(&v)
 	if v.Counted == ring.Quorum {
 		v.Enrolled = s.enrolled

@@ -1,6 +1,7 @@
 package cuts_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -80,5 +81,45 @@ func TestVisitorsThatComeAndGoLeaveASplitMajoritySaving(t *testing.T) {
 		w.Eventually("five of seven are whole", func() bool {
 			return w.Peers[0].Client().Overlay.Standing().Level == standing.Whole
 		})
+	})
+}
+
+// addToThreeOfFive stops five members down to three, and starts a newcomer.
+func addToThreeOfFive(w *World) (newcomer *Peer) {
+	shutDown(w, w.Peers[3:5], false)
+	time.Sleep(10 * time.Second)
+	return w.Add()
+}
+
+// A further stop would look like a shutdown of all, but for the newcomer.
+func TestAStopWaitsForANewcomerThatHasYetToJoin(t *testing.T) {
+	InWorld(t, 5, 100, func(t *testing.T, w *World) {
+		expectWhole := w.SaveAllOverTheRing()
+		newcomer := addToThreeOfFive(w)
+		for newcomer.Client().Overlay.Standing().WholeAt == 0 { // until its first census
+			time.Sleep(time.Millisecond)
+		}
+		if newcomer.Client().Overlay.IsMember() {
+			t.Fatal("the newcomer has joined already")
+		}
+		shutDown(w, w.Peers[2:3], false)
+		time.Sleep(time.Minute)
+		w.Save(newcomer, api.Draft{Text: "ferry"})
+		expectWhole(newcomer)
+	})
+}
+
+// Until a newcomer has found that it can be reached, nobody can tell it from a client.
+func TestKnownBugAStopBeforeANewcomersFirstCensusCutsOffTheRest(t *testing.T) {
+	knownbug.InOneOf(t, 60, func(t *testing.T) (bug error) {
+		InWorld(t, 5, 100, func(_ *testing.T, w *World) {
+			time.Sleep(30 * time.Second)
+			addToThreeOfFive(w)
+			shutDown(w, w.Peers[2:3], false)
+			if time.Sleep(time.Minute); w.Peers[0].Client().Overlay.Standing().Level == standing.CutOff {
+				bug = errors.New("three members run, and are cut off")
+			}
+		})
+		return bug
 	})
 }
