@@ -27,3 +27,19 @@ A crash in the seconds between a sleeper's borrowing and its enrolling can still
 **Tests.** `TestReturnersDoNotCutOffANetworkThatHasLostMembersMeanwhile` and `TestSleepersKeepTheirBaselineWhileALenderRestsOnIt`. `model/standing.pml` has the three rules.
 `TestKnownBugCrashesJustAfterSleepersReturnCutOffThreeOfFive` is expected to fail. We moved the crashes second by second over the 40 s after the return, for eight sequences among three and five members on two seeds.
 Only crashes in the first 4 s cut off a network that bore them at other times.
+
+## A third of nine
+
+**Open.** **Found by** a tester, on processes. Three of nine members nap for 14 to 30 s, and three others are killed 0.3 or 1.6 s after they wake. In 10 of 19 runs the six stayed cut off. So it is not bound to three or five members.
+
+We played naps of 14 to 45 s in virtual time, and read the baselines. With the crash after 0.3 s, every nap from 17 s on failed. With the crash after 1.6 s or more, none did. There are two cases.
+
+| Nap | The baseline of the three that stayed awake | Why they are cut off |
+|---|---|---|
+| 17 s | All nine | The sleepers have given up their baselines to borrow, so their votes are in doubt. Six of nine is under 75%, and the sure three are under half. |
+| 25 s or more | Six, since the sleepers were dropped | They have lost half of it. That is the same as a crash just before the waking. |
+
+**What we built.** Returners' votes counted in full. That mended the nap of 17 s, and none of 20 s or more. The tests of standing passed, but the doubt is there against returners that are counted on two sides, which [the model](../../../docs/verify/model.md) finds among crowds.
+Three seconds of the window did not seem worth that, so it was not kept. The other case needs a tie-break for an even cut, and the half that lacked it would still stop.
+
+**Expected to fail.** `TestKnownBugAThirdThatCrashesAsSleepersWakeCutsOffTheRest`, which also shows that one return ends the cut.
