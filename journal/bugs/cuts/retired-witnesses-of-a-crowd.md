@@ -30,3 +30,6 @@ The code's own states showed the flaw too, among 35 and a crowd of 14. A voter n
 The side still gives up those whom most of it knew, and drops the rest once it is whole. If that leaves it split, it stays so until its operators retire the rest, or it can borrow from those who never met them. Sparse tables do not set the bit.
 
 **Tests.** `TestARetirementWaitsForACrowdThatOthersMayHaveSeated`, `TestDroppingTheWitnessesOfACrowdMakesNoMajorityWithoutIt`, and the model's `MEET_THE_SEATED` and `DROPS_REMEMBER`. For the day's end, `TestADaysEndBesideAnUnmetCrowdLeavesOneSide` and `GIVE_UP_THE_MET`.
+
+**A lead.** With a crowd that enrols (`WEIGHTS=45172532 JOINERS=8`) the model finds two split sides, with days or without, and before this change too. The many have yet to seat the crowd, which has helped to drop them, and its answers do not count against them.
+Both sides flag their answers. We did not play it on the code's states.
