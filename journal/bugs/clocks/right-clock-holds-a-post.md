@@ -22,3 +22,5 @@ Two more causes of the kind turned up by reading. A pause of the process between
 **What is left.** A peer that starts offline, posts, and then meets a stop that its system does not count still asks. Nothing tells that from a slow clock. Linux, Android, macOS and iOS count their own suspends.
 
 **Tests.** The one above, `TestOnlyAClockThatMayHaveBeenSlowHoldsAPost` and `TestAClockWasRightFromItsConfirmationUntilItIsSetBack`.
+
+`TestKnownBugARightClockHoldsAPostAfterAnOfflineStartAndAStop` shows what is left.

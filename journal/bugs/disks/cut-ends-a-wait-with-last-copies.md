@@ -21,3 +21,5 @@ At first 28% sufficed for any peer. An independent, model-run test stopped two o
 In one run that was not replayed, an answer was still flagged a minute after the last exit, while successors copied at 200 kbit/s. It had its post.
 
 **Tests.** `TestACutDoesNotEndAWaitWithLastCopies`, `TestHoldersThatAreStoppedDuringACutWaitForItsEnd` and `TestAPeerThatIsCutOffWithNoLastCopyStopsAtOnce`.
+
+`TestKnownBugTheLastHoldersDoNotStopAfterMostMembersHaveCrashed` shows what the wait costs.

@@ -21,3 +21,5 @@ They are kept to a million, computed to be about half of the disk, so they stop 
 
 **Tests.** `TestAFullGatewayMakesRoom`, `TestStrangersKeysAndEditsDoNotFillAGatewayForGood`, `TestAGatewayThatMakesRoomLosesNoPendingWriteAndDoublesNoPost`, `TestHeldPostsGiveUpTheirPlacesInAFullOutbox`.
 Request ids and seen profiles [now have ends](../../decisions/what-a-gateway-keeps.md).
+
+`TestKnownBugAGatewayThatIsFullOfRequestIDsRefusesANewOne` is expected to fail.

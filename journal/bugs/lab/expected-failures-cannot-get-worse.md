@@ -18,6 +18,7 @@ The six tests with 25 tries or more were run with `go test -count`:
 | `…MovesJustBeforeACrashFlagASlowRestart` | 10 | 10 | as it was |
 | `…SearchesForPeopleByOneLetterAreFlagged` | 10 | 10 | as it was |
 
-The last two showed their bugs in every try, though they were given 25 and 40. They may have got commoner since. That was not traced.
+The last two showed their bugs in every try, though they were given 25 and 40. They have not got commoner since the sixth release: at 90233631 both also showed in their first try, on ten seeds of ten.
+The second had 4 to 7 of 130 searches flagged there, and has 3 to 6 now.
 
 **Left.** The tests with up to 15 tries were given so few because their bugs show in most, so there is little to bound. A bug that goes from one try in five to one in two still passes.

@@ -22,3 +22,6 @@ Exports and lists work above the API, so `Request.Patient` gives them the link's
 **What failed.** At first a stream whose pages had shrunk opened with fewer than 20 posts. `TestAStreamOpensWithAFullPageThoughItsReadsAreShort` holds that.
 
 **Test.** `TestALiveSearchCatchesUpOnAPoorLink` and `TestAnExportEndsOnAPoorLink`.
+
+We tried to show what is left. A stream with relays opened over 30 of the longest posts in 14 s at 128 kbit/s, 20 s at 64 and 31 to 42 s at 32, on three seeds in virtual time. It never said `unavailable`.
+That was one page with no loss, so it does not rule the case out.

@@ -11,3 +11,5 @@ Found by [runs that looked for the network's limits](../../measurements/limits.m
 **A fault of the fix.** With two replicas asleep, one refusal by rank left a reader no quorum, since standbys do not count for a busy replica. At 30 queries a second that flagged 9% of one set's answers, where none had been. Such a reader now insists too.
 
 **Tests.** `TestASwampedSetServesAsManyReadersAsItCan`, `TestHoldersServeTheSamePartOfACrowd`, and the transcripts `refusals.txt` and `runs.txt`.
+
+`TestKnownBugAWordsHoldersCannotAnswerThreeHundredQueriesASecond` is expected to fail: 72 to 79 of them are whole.

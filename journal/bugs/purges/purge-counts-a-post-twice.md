@@ -12,3 +12,5 @@ Each id now goes to disk in the update that puts its delete into the outbox, so 
 **Not reproduced on processes.** Twelve peers and six busy loops on three cores counted 200 in six runs of six, before the fix and after. The test has the holders list a deleted post.
 
 **Tests.** `TestAPurgeCountsOnceAPostThatAHolderIsSlowToClear`, `TestAPurgeKeepsItsCountAcrossARestart`.
+
+`TestKnownBugAPurgeMiscountsAcrossARestartOnAFullDisk` is expected to fail: it counts 28 of 60.

@@ -20,3 +20,5 @@
 **The second cure was built later.** Nineteen shards for all Korean names are no worse than 26 for all Latin ones. A profile now has a term for each first part of a syllable, and a lone letter or open syllable reads its own shard. A stored profile lacks those terms until it is saved again. Fuzzing showed that `삶` needs `살` too, since a query for `삶` reads that shard.
 
 **Tests.** `TestAKoreanNameIsFoundWhileASyllableIsHalfTyped` and `TestHowPeopleAreFound`.
+
+`TestKnownBugAPartOfASyllableMissesAProfileOfAnEarlierRelease` is expected to fail. It plants a profile under the terms of its whole syllables alone.

@@ -13,3 +13,5 @@
 **What is left.** If the author has other posts in that second, the second read puts the 503 at 2.5 s.
 
 **Test.** `TestAStallIsNotTakenForAThinLink`, which took 27.2 s too.
+
+`TestKnownBugAGuardedPostBesideAnotherIsRefusedLate` shows what is left.
