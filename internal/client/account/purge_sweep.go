@@ -105,7 +105,7 @@ func (r *purgeRun) withoutConfirmed(ctx context.Context, posts []*posting.Record
 	recalls, whole := r.account.reader.RecallsBy(ctx, r.Author)
 	var err error
 	posts = slices.DeleteFunc(posts, func(post *posting.Record) bool {
-		isLater, isSure := post.WentOutAfter(r.Until, recalls)
+		isLater, isSure := post.ConfirmedAfter(r.Until, recalls)
 		if !isSure && !whole {
 			isLater, err = true, errUnlisted
 		}

@@ -88,7 +88,7 @@ func (p *Publisher) NewestVersion(ctx context.Context, author posting.Key, id po
 	case post.Kind != posting.Post:
 		return nil, errDeleted
 	}
-	return post, nil
+	return markedOf(post, found), nil
 }
 
 // newestPending also reports whether a pending version was found on the network, so that the post is public already.

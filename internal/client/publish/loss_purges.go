@@ -1,11 +1,14 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
 // An author's shard may have lost a purge, which a returner or a recheck can bring back at any time. So a post that is
@@ -14,6 +17,7 @@ import (
 
 // withLeap puts the leap that a backdated post has yet to pass in the place of what has come of its admission.
 func (j *job) withLeap(r report) report {
+	j.takeNetworksMark(r)
 	post := j.subject
 	if j.heardOfLoss || r.cutoff != nil && r.cutoff.ID.IsLeap() {
 		j.followsLoss = j.followsLoss || !j.heardOfDoubt && j.hasBeenOnline()
@@ -75,13 +79,34 @@ func (j *job) exemptIfExposed() error {
 	}
 	post, err := signer.Exempt(j.subject)
 	if err == nil && insists && post.IsExempt() {
-		note, _ := signer.Tombstone(posting.SinceID(post.Author, post.ID, j.Verifier.Now())) // which is the author's
+		// A purge that has begun since the confirm must take the post, however long that has waited.
+		since := time.UnixMicro(min(cmp.Or(j.caution.Load().Since, j.Accepted), j.Verifier.Now().UnixMicro()))
+		note, _ := signer.Tombstone(posting.SinceID(post.Author, post.ID, since)) // which is the author's
 		err = j.SaveCutoff(j.ctx, note)
 	}
 	if err == nil {
 		j.Record, j.subject = post.Raw, post
 	}
 	return err
+}
+
+// takeNetworksMark is for a draft that another device has published under a flag. The receipt must have the mark if
+// that has, or an edit that is made offline would lack it.
+func (j *job) takeNetworksMark(r report) {
+	isThere := r.admission != nil && r.admission.Slot.Number == wire.FreeSlot
+	if isThere && j.heardOfDoubt && j.subject.IsOriginal() && j.heedsBegunPurges() {
+		found, _ := j.Find(j.ctx, shard.Author(j.record.Author, shard.Posts), j.record.ID)
+		j.subject = markedOf(j.subject, found)
+		j.Record = j.subject.Raw
+	}
+}
+
+// markedOf returns a post, or the same one as another device has signed it if that is exempt.
+func markedOf(post, other *posting.Record) *posting.Record {
+	if other != nil && other.IsExempt() && other.Sum == post.Sum && other.ID == post.ID {
+		return other
+	}
+	return post
 }
 
 // wasPublished looks under a post's words, for when its author's shard may have lost it. ifUnknown is the answer if

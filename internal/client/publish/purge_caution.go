@@ -25,6 +25,8 @@ type caution struct {
 	Copied bool `cbor:"4,keyasint,omitzero"`
 	// Insists says that the member wants a post sent though its author's shard may lack cutoffs.
 	Insists bool `cbor:"5,keyasint,omitzero"`
+	// Since is when they last said so, in microseconds since 1970. It decides nothing here, and dates the post's note.
+	Since int64 `cbor:"52,keyasint,omitzero"`
 	// Overtaken is the version that holds an edit of a profile, and Follows the profile over which the member wants it.
 	Overtaken uint64        `cbor:"6,keyasint,omitzero"`
 	Follows   profile.Marks `cbor:"50,keyasint,omitzero"`

@@ -78,7 +78,11 @@ func (j *job) confirm() error {
 		if j.record.Kind == posting.Profile {
 			c.Follows = seen
 		}
-		return c.confirmed(heard, hold == api.ByFlag || hold == api.ByLoss && !j.first.Sent)
+		c = c.confirmed(heard, hold == api.ByFlag || hold == api.ByLoss && !j.first.Sent)
+		if c.Insists && j.record.IsOriginal() {
+			c.Since = j.Verifier.Now().UnixMicro()
+		}
+		return c
 	})
 }
 

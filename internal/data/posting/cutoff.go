@@ -18,7 +18,7 @@ import (
 //
 //	until (8), or 0 for any date | hash of the author (12) | "purge" | number (7)
 //
-// A note deletes no post, and holds none back. The second kind says when an exempt post went out:
+// A note deletes no post, and holds none back. The second kind says when an exempt post was confirmed:
 //
 //	1 (8) | hash of the author (12) | "dated" | a hash (7)
 //	the post's order (8) | hash of the author (12) | "since" | the start of the post's hash (3) | Unix time (4)

@@ -31,8 +31,8 @@ func (r *Record) IsExemptFrom(cutoff ID) bool {
 	return r.exempt && cutoff.PurgeEpoch() > 0 && cutoff.PurgeEpoch() < firstLeap
 }
 
-// SinceID returns the ID of the note that an exempt post goes out at a time. Without a leap, nothing else would tell
-// a later purge from a hidden one.
+// SinceID returns the ID of the note that an exempt post was confirmed at a time. Without a leap, nothing else
+// would tell a later purge from a hidden one.
 func SinceID(author Key, post ID, t time.Time) ID {
 	return cutoffID(author, post.Order(), sinceLabel, sinceTag(post)<<32|uint64(uint32(t.Unix())))
 }
@@ -51,9 +51,9 @@ func (r *Record) Outlives(purge ID, recalls []*Record) bool {
 	return since == 0 || purge.Until() <= OrderAt(time.Unix(since+1, 0).Add(ClockSlack))
 }
 
-// WentOutAfter reports whether a note shows that this post went out after another peer's time. isSure is false for an
+// ConfirmedAfter reports whether a note shows that this post was, after another peer's time. isSure is false for an
 // exempt one whose note is not among the recalls.
-func (r *Record) WentOutAfter(order uint64, recalls []*Record) (did, isSure bool) {
+func (r *Record) ConfirmedAfter(order uint64, recalls []*Record) (did, isSure bool) {
 	since := r.since(recalls)
 	return r.exempt && order < OrderAt(time.Unix(since, 0).Add(-ClockSlack)), !r.exempt || since != 0
 }

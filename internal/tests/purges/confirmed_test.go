@@ -82,3 +82,46 @@ func TestAPurgeUnderAFlagDeletesAPostThatWasConfirmedUnderIt(t *testing.T) {
 		l.expectNothingUnder(l.words[0])
 	})
 }
+
+func TestAPurgeTakesAPostThatWasConfirmedBeforeItAndGoesOutLater(t *testing.T) {
+	beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
+		l.kill()
+		post := l.Pend(l.laptop, api.Draft{Text: l.words[0], Time: time.Now().Add(-time.Hour)})
+		Offline(l.laptop, true)
+		Must(l.laptop.Confirm(l.Ctx, post.ID))
+		time.Sleep(Due)
+		Must(l.phone.DeletePosts(l.Ctx, api.Purge{All: true}))
+		time.Sleep(Due)
+		l.Restart(l.laptop)
+		Offline(l.laptop, false)
+		l.Drain(l.laptop)
+		l.bringBackAsMembers()
+		l.Drain(l.phone)
+		l.expectNothingUnder(l.words[0])
+	})
+}
+
+// The second device has signed the draft without the mark, and the third has done so only after it was saved.
+func TestAConfirmedPostStaysExemptInTheEditsOfDevicesThatHadItsDraft(t *testing.T) {
+	beforeALoss(t, member, func(_ *testing.T, l *lostShard) {
+		second, third := l.LaptopOf(l.phone), l.LaptopOf(l.phone)
+		l.Purge(l.phone, api.Purge{All: true})
+		l.kill(l.phone)
+		var posts []api.Receipt
+		for i, device := range []*Peer{second, third} {
+			draft := api.Draft{Text: l.words[i], Time: time.Now().Add(-time.Hour)}
+			if posts = append(posts, l.Pend(l.laptop, draft)); device == second {
+				l.Pend(device, draft)
+			}
+			Must(l.laptop.Confirm(l.Ctx, posts[i].ID))
+			l.Drain(l.laptop)
+			l.Save(device, draft)
+			Offline(device, device == second)
+			Must(device.Edit(l.Ctx, posts[i].ID, api.Edit{Text: l.words[2+i]}))
+			Offline(device, false)
+		}
+		l.bringBackAsMembers()
+		l.ExpectShown(l.words[2], posts[0])
+		l.ExpectShown(l.words[3], posts[1])
+	})
+}

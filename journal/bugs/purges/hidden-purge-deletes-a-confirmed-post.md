@@ -8,7 +8,7 @@ Fixed where the peer holds the identity's secret.
 
 **Cause.** The post had epoch 0 and an earlier date than the purge. It had once been signed as exempt, but that was taken back: with no leap, every later purge has a low epoch too, and holders spared the post from those as well.
 
-**Fix.** The post is exempt again. Before it goes out, its device saves a note among the recalls, with the post's order, three bytes of its hash and the network's time. A holder that has the post, the note and a purge applies the purge if its date is over 2 s after the note's.
+**Fix.** The post is exempt again. Before it goes out, its device saves a note among the recalls, with the post's order, three bytes of its hash and the network's time at the confirm. A holder that has the post, the note and a purge applies the purge if its date is over 2 s after the note's.
 A holder that lacks the note spares the post, so the order in which a returner copies the three cannot lose it. Whichever comes last brings the tombstone.
 At first that was all. But a hidden purge whose device had stopped before its last sweep then made that, and deleted the post with the author's own tombstone. So a sweep that lists an exempt post now reads the notes too, and spares one that is over 2 s later than its beginning. Under a flag it waits for one whose note it does not find.
 
@@ -19,6 +19,11 @@ At first that was all. But a hidden purge whose device had stopped before its la
 | One dated note for each author | A returner with an old note and the purge may copy the post before the new note, and delete it. |
 | The time in the post | Released modules refuse a new field. |
 | **A dated note for each post** | Chosen. |
+
+**What a tester then found,** on processes:
+
+- The note was at first dated as the post went out. One that was confirmed offline, or waited for its gate, so outlived a purge that began in between, and that purge said `saved`. The time of the confirm is now kept with the task. `TestAPurgeTakesAPostThatWasConfirmedBeforeItAndGoesOutLater`
+- A second device that had the same draft kept its own copy, without the mark, which is outside the sum. Its edit was then dropped, or lost the post. An edit now takes the mark of the network's version, and so does the receipt of a draft that has waited under the flag. `TestAConfirmedPostStaysExemptInTheEditsOfDevicesThatHadItsDraft`. By reading, a device that repeats the draft only after it is saved, and then edits it offline, still lacks the mark.
 
 **Cost.** One more admission and write, of a record without text, for each post that is confirmed under a flag. It takes no slot. A purge with an `until` of the author's own that lies before the note leaves such a post to its sweep, and so does one within 3 s of the note.
 
