@@ -40,8 +40,9 @@ func (l *leasing) giveUp(s *stretch, call lease.Roll) {
 
 // acceptLosses applies the operator's latest word, once, to the losses that the table has.
 func (l *leasing) acceptLosses(t *table) {
-	if at := l.acceptedAt.Load(); at != l.appliedAt {
-		l.appliedAt = at
+	at := l.acceptedAt.Load()
+	isNew := at != 0 && at != l.appliedAt
+	if l.appliedAt = at; isNew {
 		for i := range t.stretches {
 			if loss := &t.stretches[i].Loss; loss.Stands() {
 				loss.State = lease.Accepted
@@ -59,6 +60,15 @@ func (r *Replica) AcceptLosses() error {
 	return r.Store.Update(func(w store.Writer) error {
 		return w.Put(store.Meta, []byte(metakey.LossAccepted), binary.BigEndian.AppendUint64(nil, uint64(at)))
 	})
+}
+
+// voidAcceptance follows any sign that others may have saved without this peer since the word. A wait's date does not
+// show that, since a later break does not lengthen its day.
+func (l *leasing) voidAcceptance() {
+	if l.acceptedAt.Swap(0) != 0 || l.voidOnDisk {
+		err := l.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, []byte(metakey.LossAccepted)) })
+		l.voidOnDisk = err != nil
+	}
 }
 
 // loadAcceptance returns the Unix time of the operator's last word, or 0. One that a fast clock has dated would

@@ -1,6 +1,8 @@
 package cuts_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,4 +36,31 @@ func TestARestartDoesNotUndoTheAcceptanceOfALoss(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		expectGap(c, others[5], beacons, api.GapUnreachable, lost) // the word is not about a later loss
 	})
+}
+
+// The word is given in a split, where it can have no effect yet. The cut then moves, and the range goes on beyond it.
+func TestAnAcceptanceDoesNotCoverWhatALaterCutLoses(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		t.Run(fmt.Sprint("restart ", restart), func(t *testing.T) {
+			OverDays(t, 12, 0, func(_ *testing.T, c *Calendar) {
+				ranked := c.RankedAt("beacon")
+				holders, standIns, rest := ranked[:5], ranked[5:8], ranked[8:]
+				told := slices.Concat(holders, rest[2:])
+				heal := c.Part(told, slices.Concat(standIns, rest[:2]))
+				time.Sleep(time.Minute)
+				if c.AcceptLoss(told); restart {
+					c.RestartWith(holders, 0, nil)
+					time.Sleep(time.Minute)
+				}
+				heal()
+				heal = c.Part(holders, ranked[5:])
+				time.Sleep(150 * time.Second)
+				lost := c.Save(standIns[0], api.Draft{Text: "beacon"})
+				c.KillAll(standIns)
+				heal()
+				time.Sleep(2 * time.Minute)
+				expectGap(c, holders[0], beacons, api.GapUnreachable, lost)
+			})
+		})
+	}
 }
