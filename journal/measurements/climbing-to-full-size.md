@@ -425,6 +425,28 @@ And do edits, follows and loose searches keep the promises where the flare is on
 
 **Question.** On a new seed and without edits, are the audit's first searches for the commonest words whole now? Do gates whose checks are rationed still admit their honest authors under the storm's floods?
 
+**Answers,** with the peer of 586f0935 and seed 9811. It was valid, and took 64 core-hours in its stages. **It failed, by eight flagged answers** for "a" that lacked a post. "the" was whole.
+The holders of "a" were too busy with writes to borrow the upload for a vote, [which is the second cause](../bugs/load/mimics-stop-votes-on-silent-lanes.md). No write was pending, and 95% of posts were saved within 3.7 s.
+
 ## 100,000 peers with edits, and four first lanes
 
 **Question.** With seed 9741 and edits again, do the flare's first lanes still collapse if there are four of them? Only this size has that flare beside ordinary load.
+
+**Answers,** at 444f8fac. It was valid, and took 75 core-hours in its stages. **No first lane collapsed, but it still failed.**
+
+| Seed 9741, with edits | Two first lanes | Four |
+|---|--:|--:|
+| Writes that had not resumed | 14,321 | 3,109 |
+| Flagged answers of the audit that lacked something | 84 | 33 |
+| Deleted posts or outdated texts in those | 12 | 0 |
+| Timed posts that were never saved | 896 | 682 |
+| Searches, p50 / p99, ms | 151 / 766 | 149 / 650 |
+| Saved, p50 / p95, s | 0.70 / 10.8 | 0.66 / 7.6 |
+
+Each is one run, and the second also had the first cure for mimics and the one for relays' pages. Two stretches stopped for good.
+One had four hostile members among ten, two sleepers and the tag's lane 27. Most of the posts that were never saved waited for the tag, and the two whose receipts we read waited there.
+The other was the home of the event's word, from 7 s into the audit. That is not traced. An edit that adds a word meets no post in its lane and so goes on to the home, as the audit's repeats may.
+
+## The last runs of the round
+
+**Questions.** With busy holders borrowing for their votes, does seed 9811 pass? Do two seeds that have guided no fix? With today's rules for sets, do failing machines still keep the promises, in virtual time and on real ones? Does the storm with edits on 4,000 peers?

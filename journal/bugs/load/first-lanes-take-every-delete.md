@@ -11,10 +11,10 @@ Four stretches of the ring had no quorum for writes from between 40 and 78 s to 
 |--:|---|
 | 39,192 | The tag's lane 1, at 39,261 |
 | 33,762 | Its lane 2, at 33,777 |
-| 35,153 | Lane 2 of the same word without its `#`, at 35,362. Three of this set's members were hostile. |
-| 21,301 | That word's home |
+| 35,153 | Probably some other lane. Four of this set's ten members were hostile. |
+| 21,301 | The home of the same word without its `#` |
 
-The estimates are good to about 200 ranges, so the third row is a guess.
+The estimates are good to about 200 ranges. We first took the third row for that word's lane 2, but it stopped again in a run whose lanes lay elsewhere.
 
 **Cause.** A post goes to one lane, under its epoch's greatest width. But a delete or edit cannot know under which width its post was saved, so it goes to one lane under each.
 A flare from a standing start first gets a few lanes, and then 32. The first few then take every delete and edit of that epoch: about 350 a second here, where a lane is meant for 60 writes. With two, each had four times that.
@@ -27,6 +27,8 @@ Those writers paused for 10 to 20 s, as they do for swamped replicas. A shorter 
 
 **Eased.** If those posts span under half a second, the rate is taken to be at least what four lanes bear. That halves the first lanes' deletes. `TestAFlareAtAHomeThatIsShortOfUploadBeginsWithFourLanes`
 The price is that a burst of 30 posts at such a home gets four lanes for its epoch, and not two.
+
+[With the same seed](../../measurements/climbing-to-full-size.md#100000-peers-with-edits-and-four-first-lanes) no first lane then collapsed, and the audit counted 3,109 such writes. The third and fourth rows still stopped.
 
 **Tried.** Stopping once a quorum of the widest lane has held the post. That ends the pile-up in the test. But a post lies in two lanes if its writer tried under one width and saved it under the next, which is common as a flare begins.
 The first lane then keeps the deleted text for good: `TestADeleteReachesBothLanesOfAPost` failed. We kept the delete right.
