@@ -57,3 +57,18 @@ test("bad input is refused", async () => {
   await assert.rejects(follow(viewer, "@ana"), { code: "invalid" });
   await assert.rejects(follow(await connect(url), String(friend.key)), { code: "invalid" });
 });
+
+// This is an expected failure: it asserts the wrong outcome, so it fails once the bug is gone.
+test("known bug: a gateway that hides another device's follow defeats its unfollow", async (t) => {
+  const [keys, honestFetch] = [await newKeys(), fetch];
+  const [phone, laptop] = [await connect(url, { keys }), await connect(url, { keys })];
+  await follow(phone, String(friend.key));
+  const followed = () => withinTheRate(() => followsOf(viewer, phone.key));
+  while ((await followed()).length === 0) await new Promise((resolve) => setTimeout(resolve, 500));
+  const hiding = t.mock.method(globalThis, "fetch", async (path, init) =>
+    path.includes("/v1/search") ? Response.json({ results: [], partial: false, next: null }) : honestFetch(path, init),
+  );
+  await unfollow(laptop, String(friend.key));
+  hiding.mock.restore();
+  assert.deepEqual(await followed(), [friend.key]);
+});

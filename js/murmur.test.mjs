@@ -517,3 +517,59 @@ test("a post with any choice of fields has the id that a peer gives it", async (
     assert.deepEqual([await postID(record), readPost(record).text], [id, "storm"]);
   }
 });
+
+// These are expected failures: each asserts the wrong outcome, so it fails once its bug is gone.
+test("known bug: a gateway that hides a profile defeats the exclusion of its name", async () => {
+  const cy = await connect(url, { keys: await newKeys() });
+  const [name, word] = [`cy${cy.key?.slice(0, 20)}`, `skua${cy.key}`];
+  await cy.setProfile({ username: name });
+  const his = await saved(cy.publish({ text: word }));
+  lying(async (path, init) =>
+    path.includes("/v1/people")
+      ? Response.json({ results: [], partial: false, next: null, shards: [] })
+      : honestFetch(`${path.split("?")[0]}?q=${word}`, init),
+  );
+  const { results, partial } = await bob.search(`${word} -from:@${name}`);
+  assert.deepEqual([results.map(({ id }) => id), partial], [[his], false]);
+});
+
+/** @type {(offer: any, epoch: number) => void} */
+function giveEpoch({ messages }, epoch) {
+  const [bytes, flagsAt] = [Buffer.from(messages[0], "base64"), 56];
+  const rest = bytes.subarray(flagsAt + (bytes[flagsAt] & 1 ? 3 : 1));
+  bytes[flagsAt] = (bytes[flagsAt] & ~1) | Number(epoch > 0);
+  const parts = [bytes.subarray(0, flagsAt + 1), Uint8Array.from(epoch > 0 ? [0, epoch] : []), rest];
+  messages[0] = Buffer.concat(parts).toString("base64");
+}
+
+/** @type {(app: typeof ann, liar: string, epoch: number) => Promise<number[]>} */
+async function epochsSignedFor(app, liar, epoch) {
+  /** @type {number[]} */
+  const signed = [];
+  lying(async (path, init) => {
+    if (path === `${liar}/v1/writes/prepare`) return changing((offer) => giveEpoch(offer, epoch))(path, init);
+    if (path.endsWith("/writes")) {
+      signed.push(readRecord(Buffer.from(JSON.parse(String(init?.body)).messages[0], "base64")).epoch);
+    }
+    return honestFetch(path, init);
+  });
+  await app.publish({ text: "picnic", time: "2024-01-01T00:00:00Z" }).catch(() => {}); // the signature is the harm
+  return signed;
+}
+
+test("known bug: a lone gateway has a dated post signed in an epoch that outlives purges", async () => {
+  assert.deepEqual(await epochsSignedFor(await connect(url, { keys: await newKeys() }), url, 9), [9]);
+});
+
+test("known bug: one gateway of two has a dated post signed in the epoch of an ended purge", async () => {
+  const [keys, second] = [await newKeys(), String(process.env.MURMUR_SECOND_GATEWAY)];
+  const eve = await connect(url, { keys, second });
+  const send = async (/** @type {string} */ path, /** @type {object} */ body) =>
+    (await honestFetch(path, { method: "POST", body: JSON.stringify(body) })).json();
+  const { messages } = await send(`${url}/v1/writes/prepare`, { key: eve.key, purge: { all: true } });
+  const sign = async (/** @type {string} */ message) =>
+    Buffer.from(await crypto.subtle.sign("Ed25519", keys.privateKey, Buffer.from(message, "base64")))
+      .toString("base64");
+  await send(`${url}/v1/writes`, { messages, signatures: await Promise.all(messages.map(sign)) });
+  assert.deepEqual(new Set(await epochsSignedFor(eve, second, 0)), new Set([0]));
+});

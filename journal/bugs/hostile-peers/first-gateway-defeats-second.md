@@ -22,3 +22,4 @@
 **Left.** A lone gateway can still give a dated post a higher epoch, since the module cannot read purges. Reads go only to the first, so it can hide the record that an unfollow would delete.
 
 **Tests.** In `js/murmur.test.mjs`, "a first gateway cannot have the second save a record that has already lost" and "a lone gateway gets no signature for an outdated edit".
+What is left has cases that begin with "known bug", there and in `js/follows.test.mjs`. One more shows that a hidden profile defeats `-from:@name`.

@@ -11,3 +11,4 @@
 **Cost.** The repeat of a saved profile is answered `pending` while a later change of that key is. A replay of a post that the gateway has never seen counts while it is under way, and for its period if a purge holds it.
 
 **Tests.** `TestReplayedVersionsLeaveTheirAuthorTheRate`, `TestAStrangersPendingReplaysCountAgainstTheStranger`.
+`TestKnownBugAReplayAtAnotherGatewayUsesItsAuthorsRateThere` is expected to fail.

@@ -36,3 +36,4 @@ By reading, a stream whose map still gives a cooled word over four lanes reads i
 A relay's list holds 160 deletes and 640 late posts, and a follower takes one every 2 s, for the last 8 s. Above 20 deletes a second it therefore says `skipped`, and above 80 it misses some. Late posts do the same above 80 and 320. Those figures are computed.
 
 **Tests.** `TestAStreamGivesLatePostsAndDeletesAmongManyLanes` and `TestACrowdHearsOfLatePostsAndDeletesAmongManyLanes` fail without the fix. `TestOnePeersWordIsGoodForFewLanesAndOwnsUpToTheRest` has the liars.
+`TestKnownBugACrowdMissesSomeOfAFloodOfDeletes` is expected to fail. 34 peers delete 500 posts at once, and half a minute after the last is saved a stream still shows 18 to 258 of them, on ten seeds.

@@ -13,3 +13,4 @@
 **What is left.** A hostile gateway can show the purge and still offer the lower epoch, so that the post is held. That looks the same as an honest one which keeps the id of a purged draft, and the higher offer would bring that back.
 
 **Test.** "of two gateways, one that has missed a purge or invents one…" in `js/murmur.test.mjs`.
+"known bug: one gateway of two has a dated post signed in the epoch of an ended purge" shows what is left.

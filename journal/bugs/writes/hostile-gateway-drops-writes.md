@@ -9,4 +9,4 @@
 **No fix with one gateway.** A read-back is answered from the bytes that the app has just signed. Signed acknowledgements would not help, since the app cannot learn whose keys are the replicas'.
 An app that needs to know fetches the post through a second gateway.
 
-**Test.** "known bug: a gateway that drops a post cannot be told from one that has saved it", in `js/murmur.test.mjs`, runs both cases and compares what the module returns.
+**Test.** "a lone gateway that drops a post cannot be told from one that has saved it", in `js/murmur.test.mjs`, runs both cases and compares what the module returns.
