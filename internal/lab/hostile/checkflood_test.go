@@ -13,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/base/ring"
 	"github.com/murmur-search/murmur/internal/data/posting"
 	"github.com/murmur-search/murmur/internal/data/shard"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/proto/wire"
 )
 
@@ -134,6 +135,37 @@ func TestAFloodedGateWithTwoSilentReplicasAdmitsAPost(t *testing.T) {
 				w.publishUntil(w.writer, 10*time.Second, func(r api.Receipt) bool {
 					return r.State == api.Saved || len(r.Obstacles) > 0 && r.Obstacles[0].At != api.AtGate
 				})
+			})
+		})
+	}
+}
+
+// At this upload a second's worth is less than one check's calls.
+const leastUpload = 8000
+
+func TestAGateWithTwoDeadReplicasAndASlowOneAdmitsAPost(t *testing.T) {
+	simulate(t, 5, func(w *world) {
+		gate := w.replicas(w.writersGate())
+		gate[2].upload = leastUpload
+		w.start()
+		time.Sleep(time.Minute)
+		for _, d := range gate[:2] {
+			d.host.SetLink(simnet.Link{Loss: 1})
+		}
+		w.publishUntil(w.writer, 2*time.Minute, func(r api.Receipt) bool { return r.State == api.Saved })
+	})
+}
+
+func TestAFloodedGateWithASlowReplicaHoldsTheRate(t *testing.T) {
+	for _, f := range claimFloods {
+		t.Run(fmt.Sprintf("%+v", f), func(t *testing.T) {
+			simulate(t, 16, func(w *world) {
+				begin := f.prepare(w)
+				w.replicas(w.writersGate())[2].upload = leastUpload
+				a := w.startCheat(2)
+				defer begin(8 * time.Second)()
+				time.Sleep(4 * time.Second)
+				w.check(beatsTheRate(insisting(dividing("divided replicas that check", true), 3).try(w.ctx, a, 3*rate)))
 			})
 		})
 	}

@@ -93,6 +93,9 @@ func (c *credit) advance(now time.Duration, readersFirst bool) {
 }
 
 func (c *credit) depth(s Share) float64 {
+	if s == Checking { // a check's calls go together or not at all, so the least budget must be able to save up for one
+		return max(c.bytesPerSecond, leastRate) * terms[s].burst.Seconds()
+	}
 	return c.bytesPerSecond * terms[s].burst.Seconds()
 }
 

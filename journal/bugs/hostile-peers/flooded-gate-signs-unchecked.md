@@ -41,6 +41,8 @@ After measuring that, we let new claims go unchecked while the share for admissi
 
 Without a flood we saw no cost. On five processes of which two were killed, 300 posts were saved in 19 s before and after, and so were 30 at 100 kbit/s in 19 to 20 s (two runs each).
 
+At 8 kbit/s a replica could then [never pay for a check](../load/slow-replica-never-checks-a-claim.md), which is fixed.
+
 **A wrong turn.** One comparison gave 1 s before and 10 to 28 s after. Its flooders gave up after a second, so the old gate's first replica kept them from the others. With the lab's own patience the gap was gone.
 
 **Tests.** `TestTwoMembersOfAFloodedGateDoNotLiftTheRate` has five floods, of which four failed before. `TestAFloodedGateWithTwoSilentReplicasAdmitsAPost` holds the price.
