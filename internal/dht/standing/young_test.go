@@ -92,11 +92,11 @@ func TestAMemberThatWasDroppedGetsNoCopiedSeat(t *testing.T) {
 func TestACrowdOfNewcomersDoesNotOutvoteThoseWhoNeverHeardOfIt(t *testing.T) {
 	w := newWorld(t, 5, 1)
 	rest := slices.Clone(w.peers[1:])
-	w.cut(rest)
 	crowd := w.join(w.peers[0], 15)
 	w.census(crowd...)
 	w.expect(Whole, crowd...)
 
+	w.cut(rest)
 	w.run(2 * time.Minute)
 	w.expect(CutOff, crowd...)
 	w.expect(Whole, rest...)
