@@ -34,7 +34,7 @@ func (s *State) settleEntering(st *seat, c *Census, now Time) {
 
 func (s *State) settleOusting(st *seat, c *Census, motion int) {
 	alive := c.others(func(v *voter) bool { return v.Alive>>motion&1 == 1 }) > 0
-	st.ousted = c.prevails(c.agreesTo(motion))
+	st.ousted = c.prevails(c.agreesTo(motion)) && c.lendersAgreeTo(motion)
 	if st.contested = !st.ousted && (st.contested || alive); st.contested {
 		s.contested = append(s.contested, st.Pos)
 	}
@@ -48,7 +48,7 @@ func (s *State) settleLeaving(st *seat, c *Census, motion int, now Time) {
 	isBound := func(v *voter) bool { return v.sides() && agrees(v) && v.Alive>>motion&1 == 0 }
 	votes, total := c.count(isBound), c.largest(agrees)
 	switch {
-	case s.level == Whole && c.passes(agrees):
+	case s.level == Whole && c.passes(agrees) && c.lendersAgreeTo(motion):
 		s.noteLost(st, now)
 		s.drop(st, now)
 	case s.level == Split && !s.Borrows() && st.longGone(now) && !c.quick && 2*votes > total:

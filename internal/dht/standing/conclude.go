@@ -265,7 +265,7 @@ func (s *State) borrow(c *Census, before, lent Level) {
 func (s *State) enrol(since int64) {
 	if since != s.enrolled {
 		s.enrolled, s.newcomer, s.returning = since, false, s.returning && since == 0
-		s.disowned, s.heardOf = nil, 0
+		s.disowned, s.heardOf, s.borrowsSince = nil, 0, 0
 		s.forgetFences()
 		s.saveSoon()
 	}

@@ -105,6 +105,8 @@ type State struct {
 	// enrolled is since when the peer has been in the others' baselines, or 0 if it is not. Its own
 	// baseline then says nothing, and it borrows the level of those who have one.
 	enrolled int64
+	// borrowsSince is the start of its first census since it last was, or 0.
+	borrowsSince time.Duration
 	// newcomer says that it never has been, nor has it been Split or evicted, so its table is no one side's.
 	newcomer bool
 	// moved says that it has come from another place, where voters may still miss it.

@@ -94,6 +94,8 @@ type Vote struct {
 	Counted uint32 `cbor:"12,keyasint,omitzero"`
 	// Sketch is then the sketch of its baseline, for an asker that compares its own.
 	Sketch uint64 `cbor:"14,keyasint,omitzero"`
+	// Members is then the size of its table.
+	Members uint32 `cbor:"31,keyasint,omitzero"`
 	// Returning says that it borrows because it was evicted, and not because it is new. Or else it may be doubled,
 	// or may be going back on a vote to drop a member.
 	Returning bool `cbor:"10,keyasint,omitzero"`
@@ -191,7 +193,7 @@ func (s *State) describeBaseline(v *Vote) {
 	switch _, unstruck := s.listedButGuests(); {
 	case !s.Borrows():
 		total, _ := s.size()
-		v.Listed, v.Counted, v.Sketch = uint32(unstruck), uint32(total), s.sketch()
+		v.Listed, v.Counted, v.Sketch, v.Members = uint32(unstruck), uint32(total), s.sketch(), uint32(s.live())
 	default:
 		v.Listed = uint32(max(unstruck-s.surplus, 0))
 	}
