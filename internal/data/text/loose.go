@@ -76,7 +76,7 @@ func parses(query string) bool {
 	return err == nil
 }
 
-// mayReplace reports whether a looser query is within the limits, and its forms take no room from the other's spellings.
+// mayReplace reports whether a looser query is within the limits, and keeps the other's spellings.
 func mayReplace(looser, query string) bool {
 	return parses(looser) && (!losesSpellings(looser) || losesSpellings(query))
 }
