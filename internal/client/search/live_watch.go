@@ -215,9 +215,10 @@ func (w *watch) isOverdue() bool {
 	return w.opened && (drags || w.inLine > settledAfter || w.headFailures >= faltersAfter)
 }
 
-// waited notes a turnEvery in line for upload. A stream of many shards is excused the time that its own reads take.
+// waited notes a turnEvery in line for upload. A stream of many shards is excused the time that its own reads take,
+// once it has opened.
 func (w *watch) waited(own time.Duration) {
-	if w.inLine += turnEvery; w.slow {
+	if w.inLine += turnEvery; w.slow && w.opened {
 		w.inLine -= min(own, turnEvery)
 	}
 	w.ownUpIfOverdue()
@@ -265,14 +266,18 @@ func (w *watch) readHead(now time.Time) (reached posting.ID, asked time.Time, ok
 		q.want = api.MaxLimit
 	}
 	head := w.read(q)
-	if asked = w.readBegan; !w.opened {
+	asked, took := w.readBegan, w.readFor
+	if head.sure() {
+		w.inLine = 0 // what a fill or a catch-up waits counts, since the head grows old meanwhile
+	}
+	if !w.opened {
 		head = w.open(head, q)
 	}
 	overtaken := !slices.ContainsFunc(head.results, func(r *posting.Record) bool { return w.given[r.ID] })
 	if w.take(head); !head.sure() {
 		return reached, asked, false
 	}
-	w.inLine, w.headTook = 0, w.readFor // what a catch-up waits counts, since the head grows old meanwhile
+	w.headTook = took
 	reached, w.crowded, w.sampling = head.floor, head.relayed, w.sampling && overtaken
 	w.missed = w.missed && reached.Compare(w.horizon) > 0
 	w.beats.advance(now, head.relayCount)
@@ -311,6 +316,7 @@ func (w *watch) open(head finding, q quest) finding {
 
 // fill reads on below a page for which the time ran out, or that its stride has cut short.
 func (w *watch) fill(f finding, q quest) finding {
+	defer w.reads.Store(w.reads.Load()) // these are not the head's
 	isShort := func() bool { return len(f.results) < q.want && f.floor.Compare(q.stopsAt()) > 0 }
 	for left := catchUpPages * api.MaxLimit; left > 0 && f.sure() && isShort(); left -= w.short.size() {
 		rest := quest{want: max(q.want-len(f.results), 1)}

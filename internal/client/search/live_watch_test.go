@@ -385,3 +385,36 @@ func TestAStreamOpensWithAFullPageThoughItsReadsAreShort(t *testing.T) {
 	s.post(30, time.Minute, time.Minute)
 	s.expect(1, "11-30, current since -1200")
 }
+
+// shortFeed has 1,000 authors and a stride of one post. Each read below its head takes some seconds of upload.
+func shortFeed(t *testing.T, wait int) *stage {
+	s := newStage(t)
+	s.short = stride{less: api.MaxLimit - 1}
+	s.slow = true // as after a head that failed
+	s.post(2, time.Minute, time.Minute)
+	s.find = func(q quest) finding {
+		for range 999 {
+			q.reading()
+		}
+		for range wait * btoi(q.high != shard.Top()) {
+			s.now = s.now.Add(turnEvery)
+			s.waited(turnEvery)
+		}
+		return s.answer(q)
+	}
+	return s
+}
+
+func TestAFeedIsNotCurrentAfterFillingItsFirstPageTookLong(t *testing.T) {
+	s := shortFeed(t, 15)
+	s.expect(1, "1-2, falters")
+	s.short = stride{}
+	s.post(1, time.Second, 0)
+	s.expect(1, "3-3, current since ever")
+}
+
+func TestFillingAFirstPageDoesNotPutOffTheNextHead(t *testing.T) {
+	if pause := shortFeed(t, 0).turn().pause; pause > 1000*turnPerRead {
+		t.Errorf("the next head is due in %v", pause)
+	}
+}
