@@ -1,12 +1,16 @@
 package purges_test
 
 import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/client/account"
+	"github.com/murmur-search/murmur/internal/lab/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -123,5 +127,34 @@ func TestAConfirmedPostStaysExemptInTheEditsOfDevicesThatHadItsDraft(t *testing.
 		l.bringBackAsMembers()
 		l.ExpectShown(l.words[2], posts[0])
 		l.ExpectShown(l.words[3], posts[1])
+	})
+}
+
+// Holders know only a purge's until, and one that lies before the confirm may be a hidden purge's.
+func TestKnownBugHoldersLeaveAConfirmedPostToTheSweepOfAPurgeWithAnEarlierUntil(t *testing.T) {
+	InWorld(t, 16, 100, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		Must(phone.CreateIdentity(w.Ctx, api.DefaultIdentity, account.SecretOf(AppSecret)))
+		purge := api.Purge{All: true, Until: time.Now().Add(-time.Minute)}
+		w.ExpectShown("backdated", confirmInACut(w, phone, func(*Peer) {})[1])
+		gateway := w.Phone()
+		prepared := Must(gateway.Prepare(w.Ctx, api.Write{Key: hex.EncodeToString(AppKey), Purge: &purge}))
+		for _, message := range prepared.Messages {
+			prepared.Signatures = append(prepared.Signatures, ed25519.Sign(AppSecret, message))
+		}
+		if state := Must(gateway.Submit(w.Ctx, prepared)).State; state != api.Pending {
+			t.Fatalf("the purge is %v", state)
+		}
+		w.Kill(gateway)
+		time.Sleep(time.Minute)
+		knownbug.Always(t, func() error {
+			if len(w.FindAll(w.Peers[0], "backdated", 1)) > 0 {
+				return errors.New("the post has outlived a purge whose peer has stopped")
+			}
+			return nil
+		})
+		w.Start(gateway)
+		w.Drain(gateway)
+		w.ExpectShown("backdated")
 	})
 }

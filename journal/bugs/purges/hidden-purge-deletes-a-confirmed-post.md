@@ -30,3 +30,13 @@ At first that was all. But a hidden purge whose device had stopped before its la
 **Left.** An app's peer can sign neither the mark nor the note (`TestKnownBugAHiddenPurgeDeletesAnAppsPostThatWasConfirmedUnderTheFlag`). A post that had partly gone out before it was held cannot be signed anew, since replicas keep the first of two with one sum. The sweep of a hidden purge that has yet to end still takes the post if that is an app's purge, or has an `until` of its own, since neither says when it began.
 
 **Tests.** `TestAHiddenPurgeSparesAnImportThatWasConfirmedUnderTheFlag`, `TestHoldersApplyToAConfirmedPostALaterPurgeAndNoHiddenOne`, `TestAHiddenPurgeThatGoesOnSparesWhatWasConfirmedMeanwhile`, `TestAPurgeUnderAFlagDeletesAPostThatWasConfirmedUnderIt` and `TestANoteLimitsAnExemptionToThePurgesThatMayHaveComeFirst`. On 16 processes, the post outlived the return of the purge, and went with the next.
+
+## A purge with an earlier until
+
+**Open. Found by** a tester, once. A test now shows it on four seeds of four.
+
+A backdated post is confirmed under a flag. Later an app purges with an `until` after the post's date and before the confirm, and its peer dies. The purge is `pending`, and the post stays public. It goes once that peer is back.
+
+This is the fix's cost. A cutoff has its `until` and not the time at which it was signed, so holders cannot tell this purge from a hidden one. To apply it would lose confirmed posts again. The cure is a second, signed time in an app's purge, which we have not tried.
+
+`TestKnownBugHoldersLeaveAConfirmedPostToTheSweepOfAPurgeWithAnEarlierUntil`
