@@ -13,6 +13,7 @@ But a wide search ends in time only by borrowing from the next five seconds, whi
 
 **Cost.** A caller that has been quiet for 40 s can hold up others' searches with a burst twice as large.
 
-**Left.** A caller that asks for a timeline of 300 more often than every 30 s is past the rate, and still gets flagged answers from an idle gateway.
+**Left.** A caller that asks for a timeline of 300 every 30 s or more often is past the rate, and still gets flagged answers from an idle gateway (`TestKnownBugAnIdleGatewayFlagsATimelineOf300ThatIsAskedForOften`).
+We had written that 30 s is enough. A tester got flags from the eleventh answer on: such a timeline takes about 310 reads, and the burst hides the ten too many for a while. At 35 s, all of 13 were whole on processes.
 
 **Test.** `TestAnIdleGatewayGivesAWholeTimelineOf300`
