@@ -136,6 +136,7 @@ Also: [exports](decisions/exports.md).
 ## The lab
 
 - [what-the-fixes-cost](measurements/what-the-fixes-cost.md): storms against the fourth release.
+- [against-the-sixth-release](measurements/against-the-sixth-release.md): the same for the fixes since the sixth.
 - [climbing-to-full-size](measurements/climbing-to-full-size.md): each run on many machines, with its question and its answer.
 - [earlier-figures](replaced/earlier-figures.md): runs that no longer describe the product. *Replaced* by [performance](../docs/verify/performance.md).
 - [lab-tail](decisions/lab-tail.md): the slowest searches of a full network, on one machine.

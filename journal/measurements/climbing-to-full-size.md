@@ -426,7 +426,7 @@ And do edits, follows and loose searches keep the promises where the flare is on
 **Question.** On a new seed and without edits, are the audit's first searches for the commonest words whole now? Do gates whose checks are rationed still admit their honest authors under the storm's floods?
 
 **Answers,** with the peer of 586f0935 and seed 9811. It was valid, and took 64 core-hours in its stages. **It failed, by eight flagged answers** for "a" that lacked a post. "the" was whole.
-The holders of "a" were too busy with writes to borrow the upload for a vote, [which is the second cause](../bugs/load/mimics-stop-votes-on-silent-lanes.md). No write was pending, and 95% of posts were saved within 3.7 s.
+The holders of "a" were too busy with writes to borrow the upload for a vote, [which is the second cause](../bugs/load/busy-holders-cannot-vote.md). No write was pending, and 95% of posts were saved within 3.7 s.
 
 ## 100,000 peers with edits, and four first lanes
 
@@ -447,6 +447,16 @@ Each is one run, and the second also had the first cure for mimics and the one f
 One had four hostile members among ten, two sleepers and the tag's lane 27. Most of the posts that were never saved waited for the tag, and the two whose receipts we read waited there.
 The other was the home of the event's word, from 7 s into the audit. That is not traced. An edit that adds a word meets no post in its lane and so goes on to the home, as the audit's repeats may.
 
-## The last runs of the round
+## The last runs
 
 **Questions.** With busy holders borrowing for their votes, does seed 9811 pass? Do two seeds that have guided no fix? With today's rules for sets, do failing machines still keep the promises, in virtual time and on real ones? Does the storm with edits on 4,000 peers?
+
+**Seed 9811,** at 611040da, **kept every promise.** Searches took 144 / 467 ms, with 0.45% flagged, and posts 0.65 / 3.7 s. That seed had guided the fix.
+
+**4,000 peers with edits** kept the promises on three new seeds, at 1a4f253e.
+
+**Real machines,** at 1a4f253e with seed 89501, had the same faults as before, from 42 s into the event. **The run did not pass.**
+
+- The lab now [tells the cuts from starvation](../bugs/lab/real-cut-passes-for-starvation.md), and counted no lost datagram. But on three machines up to 3.5% of packets waited 20 ms, and two more were late in the recovery. They were 19% busy, and their hosts took 8%. So it is invalid all the same.
+- No write was pending in the audit, no range was stuck, and no gap was silent. 15% of timed answers were flagged, from 7%, with other machines struck.
+- Seven flagged answers of the audit lacked a post. The five that the report kept were for "my" and "i". In the two that we read, most holders said `busy`. This audit looks for 1,000 posts on each machine, so it probably sends one word's holders [more queries than they can answer](../bugs/load/swamped-set-serves-nobody.md).

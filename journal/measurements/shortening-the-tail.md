@@ -33,7 +33,7 @@ The first two commits ran in turn, and the third an hour later. It is virtual ti
 The middle commit has only two fixes, [of alarms](../bugs/searches/alarms-multiply-while-a-queue-drains.md) and [of the pace](../bugs/load/pace-swings-when-processors-are-short.md), which should change little here. So it shows the noise: about 25 ms in the pooled p99, and a factor of six in unsaved posts.
 We did not rule out that those two cost the posts something. By that noise, the searches' gain is real, and **no gain for posts is shown.**
 
-[The storm on 4,000 peers](../../docs/verify/performance.md#on-4000-peers) has few busy words. Its p99 fell by 16 to 23 ms with each of three seeds, and its posts did not change.
+[The storm on 4,000 peers](../replaced/earlier-figures.md#4000-peers-before-and-after-the-work-on-the-tail) has few busy words. Its p99 fell by 16 to 23 ms with each of three seeds, and its posts did not change.
 
 ## Under load, and on phones
 

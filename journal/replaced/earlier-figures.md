@@ -232,3 +232,23 @@ These had 2,000 peers in 20 groups.
 | Run | Result |
 |---|---|
 | `run machines --seed S --posts posts.jsonl.gz --set audit-posts=1000`: with seed 7301 (da2a5d8f), 7302 and 7303 (27f4fb82) | Two kept the promises. **On 7303, 49 writes did not resume,** where a run of neighbours had lost [five of nine voters](../../docs/known-issues/replica-sets.md). **8 to 17%** of answers were flagged, and 95% of posts were saved within **47 to 53 s**. |
+
+## 4,000 peers before and after the work on the tail
+
+These storms ran in turn on one idle machine of 32 cores, by [the same method](../../docs/verify/performance.md#on-4000-peers) as later ones.
+
+| Seeds 52001 to 52003 | ebb0a337 | be480272 |
+|---|--:|--:|
+| Promises and audit | kept | kept |
+| Timed searches that lack a post | none | none |
+| Searches, p50, ms | 148, 151, 151 | **146, 150, 151** |
+| Searches, p99, ms | 339, 344, 355 | **323, 323, 332** |
+| The hot tag, p99, ms | 286, 287, 284 | 263, 267, 262 |
+| Several words, p99, ms | 319, 311, 371 | 312, 297, 312 |
+| Flagged, % | 0.44, 0.30, 0.40 | 0.30, 0.31, 0.27 |
+| Saved, p50, ms | 460, 500, 479 | **459, 503, 472** |
+| Saved, p95, s | 1.4, 4.3, 2.4 | 1.6, **3.6, 2.5** |
+| A search, kB | 59, 59, 59 | **61, 55, 55** |
+| A post, kB | 133, 139, 133 | **131, 136, 133** |
+| Upkeep of a member, kbit/s | 34, 39, 38 | **32, 37, 36** |
+| Processor time of the run, min | 41, 38, 38 | 39, 37, 38 |
