@@ -55,3 +55,18 @@ func TestGuestsThatReachFewHostsDoNotGoOnBesideTheRest(t *testing.T) {
 		})
 	}
 }
+
+// Their first loan is from before they have heard of the other two.
+func TestNewcomersThatReachOneOfThreeAreNoOrphans(t *testing.T) {
+	for _, crowd := range []int{7, 12} {
+		t.Run(fmt.Sprint(crowd), func(t *testing.T) {
+			w := newWorld(t, 3, 1)
+			far := slices.Clone(w.peers[1:])
+			newcomers := w.join(w.peers[0], crowd)
+			w.census(newcomers...)
+			w.bridge(newcomers, far)
+			w.run(Term)
+			w.expectOneSaves(newcomers, far)
+		})
+	}
+}

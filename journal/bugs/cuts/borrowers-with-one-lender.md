@@ -23,3 +23,11 @@ Once the gap's date had passed, full pages on both sides lacked the other's post
 **Left.** From 435 members on, tables may hold part of the ring, and votes carry no sizes there. A re-formed set then needs fences, but we have not shown that borrowers with most of a range's voters cannot keep a lease beside it.
 
 **Tests.** `TestSleepersThatReachOneLenderDoNotGoOnBesideTheRest`, `TestGuestsThatReachFewHostsDoNotGoOnBesideTheRest`, whose four cases failed before, and `model/loans.pml`.
+
+## A refusal passed for a lost founder
+
+**Found by** the tester of that fix. Seven to twelve newcomers reached only one member of three. They saved on their own, and the other two answered whole without those posts. The earlier code did so too.
+
+**Cause.** Newcomers to a young network go on alone if nobody is left to lend. A refused loan had the same value as no lender.
+
+**Fix.** A newcomer that is refused is no orphan. `TestNewcomersThatReachOneOfThreeAreNoOrphans` failed before. The model of loans has no orphans, and was not changed.
