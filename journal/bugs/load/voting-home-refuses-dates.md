@@ -57,3 +57,11 @@ None of these made every answer whole, and each had a price.
 - Pages that borrow gain most, since an idle holder has 1 MB of room under its ceiling. But under a lasting crowd they would take half of the budget from writes, and serve readers whatever their rank, which [swamped sets](../../decisions/swamped-sets.md) depend on.
   They would need a debt that only a calm can renew.
 - Readers that ask more often draw more refusals, which take upload from those who are served.
+
+## On a thin link the debt was never repaid
+
+**Found by** CI, in its run under the race detector. `TestAnswersStopFloodingAThinLinkUntilItWidens` had come to fail in over half of 360 runs, from none. It passed on the one seed that is replayed.
+
+**Cause.** A search's debt waited while readers were short and the ceiling was far. A thin link is always far from that. So its debt stayed, grew with the budget when the link widened, and then took half of that for seconds.
+
+**Fix.** Readers come first only at the budget that was set. The test then passed 480 runs of 480.
