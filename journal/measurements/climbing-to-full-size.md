@@ -460,3 +460,8 @@ The other was the home of the event's word, from 7 s into the audit. That is not
 - The lab now [tells the cuts from starvation](../bugs/lab/real-cut-passes-for-starvation.md), and counted no lost datagram. But on three machines up to 3.5% of packets waited 20 ms, and two more were late in the recovery. They were 19% busy, and their hosts took 8%. So it is invalid all the same.
 - No write was pending in the audit, no range was stuck, and no gap was silent. 15% of timed answers were flagged, from 7%, with other machines struck.
 - Seven flagged answers of the audit lacked a post. The five that the report kept were for "my" and "i". In the two that we read, most holders said `busy`. This audit looks for 1,000 posts on each machine, so it probably sends one word's holders [more queries than they can answer](../bugs/load/swamped-set-serves-nobody.md).
+
+**Failing machines in virtual time** kept the promises again on five more seeds, at 1a4f253e.
+
+**Seed 9821,** at 258190de, had guided no fix. **It failed, by one flagged answer** of the audit. No write was pending, and none of 860,780 answers had a silent gap. Searches took 144 / 520 ms, with 0.60% flagged, and posts 0.65 / 3.8 s.
+[That answer](../bugs/load/busiest-member-cannot-search.md) came from the busiest uploader of the run.
