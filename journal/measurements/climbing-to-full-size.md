@@ -465,3 +465,7 @@ The other was the home of the event's word, from 7 s into the audit. That is not
 
 **Seed 9821,** at 258190de, had guided no fix. **It failed, by one flagged answer** of the audit. No write was pending, and none of 860,780 answers had a silent gap. Searches took 144 / 520 ms, with 0.60% flagged, and posts 0.65 / 3.8 s.
 [That answer](../bugs/load/busiest-member-cannot-search.md) came from the busiest uploader of the run.
+
+**Seed 9831,** at 084e6e84, had guided none either, and **kept every promise.** [The manual](../../docs/verify/performance.md#the-storm) has its figures. So one fresh seed of two passed, and we ran no third.
+
+The full size was not run again. It would have taken over half of the budget, and the causes of its last failures could be checked on 100,000. So the cures for its pending writes and its silent lanes are unproven there.

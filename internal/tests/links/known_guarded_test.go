@@ -33,3 +33,21 @@ func TestKnownBugAGuardedPostBesideAnotherIsRefusedLate(t *testing.T) {
 		})
 	})
 }
+
+// Its looks for a purged date follow each other.
+func TestKnownBugADatedPostAfterAPurgeIsAnsweredLateOffline(t *testing.T) {
+	InWorld(t, 7, 100, func(t *testing.T, w *World) {
+		phone, draft := w.Phone(), api.Draft{Text: "calm", Time: time.Now().Add(-time.Hour), RequestID: "first"}
+		Must(phone.Delete(w.Ctx, w.Save(phone, draft).ID, ""))
+		w.Purge(phone, api.Purge{All: true})
+		Offline(phone, true)
+		began := time.Now()
+		_, err := phone.Publish(w.Ctx, draft)
+		knownbug.Always(t, func() error {
+			if took := time.Since(began); took > 2*time.Second {
+				return fmt.Errorf("the reply took %v, with the error %w", took, err)
+			}
+			return nil
+		})
+	})
+}

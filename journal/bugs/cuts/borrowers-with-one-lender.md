@@ -31,3 +31,5 @@ Once the gap's date had passed, full pages on both sides lacked the other's post
 **Cause.** Newcomers to a young network go on alone if nobody is left to lend. A refused loan had the same value as no lender.
 
 **Fix.** A newcomer that is refused is no orphan. `TestNewcomersThatReachOneOfThreeAreNoOrphans` failed before. The model of loans has no orphans, and was not changed.
+
+**A lead.** The rule counts members that are themselves cut off as reached. Three sleepers that reached two of seven lenders, and two such members, once got a loan. They saved nothing, probably because of the second rule. The model lacks that case.

@@ -36,3 +36,5 @@ The model holds with it in its six scenarios of crowds, with every crowd's seat 
 **Left.** On the states alone, losses at 8 s cut somebody off on 14 of 30 seeds, where it was 16, and those at 4 and 6 s as often as before.
 
 **Test.** `TestANewcomerThatFewHaveSeatedVotesForThose`. The test of whole peers passes on seeds 1 to 100, though nothing excludes a loss that comes too early.
+
+**On processes,** a tester had six join two or three members, and killed three of the newcomers within 3 s. In 3 runs of 40 the survivors were still cut off 75 s later. That is probably the same, and is not traced.
