@@ -14,19 +14,30 @@ func (v *voter) lends() bool { return v.enrolled() && v.Level != CutOff }
 // reachesTooFew reports whether the members of the lenders' baseline that are out of reach are as many as answer,
 // and can have a level with them. Where tables hold part of the ring, ranges go by fences.
 func (c *Census) reachesTooFew() bool {
-	counted, members := 0, math.MaxInt32 // the least table, so that no liar among the lenders denies the loan
+	beyond, reached, counted := c.reach()
+	return beyond >= reached && 2*(beyond+reached) > min(counted, c.Size()+1)
+}
+
+// missesMost reports whether those out of reach are most of that baseline.
+func (c *Census) missesMost() bool {
+	beyond, _, counted := c.reach()
+	return 2*beyond > counted
+}
+
+// reach counts the members of the lenders' baseline that are out of reach, those that answer from it, and all.
+func (c *Census) reach() (beyond, reached, counted int) {
+	members := math.MaxInt32 // the least table, so that no liar among the lenders denies the loan
 	for i := range c.voters[:c.asked] {
 		if v := &c.voters[i]; v.lends() {
 			counted, members = max(counted, int(v.Counted)), min(members, int(v.Members))
 		}
 	}
-	beyond := c.others(func(v *voter) bool { return !v.heard && c.lendersMayHave(v) })
+	beyond = c.others(func(v *voter) bool { return !v.heard && c.lendersMayHave(v) })
 	if c.tableHasSettled { // and still lacks those whom it has never reached
 		beyond = max(beyond, c.others(func(v *voter) bool { return !v.heard && !v.evicted })+members-c.members)
 	}
-	reached := c.others((*voter).enrolled)
-	beyond = min(beyond, counted-reached)
-	return beyond >= reached && 2*(beyond+reached) > min(counted, c.Size()+1)
+	reached = c.others((*voter).enrolled)
+	return min(beyond, counted-reached), reached, counted
 }
 
 // lendersMayHave reports whether a member is in this peer's table, or most lenders deny that it has left theirs.

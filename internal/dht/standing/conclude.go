@@ -131,8 +131,8 @@ func (s *State) read(c *Census, now Time) reading {
 	// of newcomers outvotes a quorum of elders, who may be going on without having heard of them.
 	s.elders = cmp.Or(c.elders(), s.elders)
 	young := s.elders > 0 && s.elders-c.others((*voter).enrolled) < ring.Quorum
-	nobodyLends := lent == CutOff && !c.reachesTooFew() // which is a refusal
-	orphaned := s.newcomer && s.wholeAt.Unix != 0 && young && nobodyLends && r.found == Whole
+	// Nor is it an orphan beside a lender that owes its level to members who are out of reach.
+	orphaned := s.newcomer && s.wholeAt.Unix != 0 && young && lent == CutOff && !c.missesMost() && r.found == Whole
 	if s.enrol(int64(btoi(orphaned)) * c.began.Unix); !orphaned {
 		r.found = CutOff
 	}

@@ -30,6 +30,8 @@ Once the gap's date had passed, full pages on both sides lacked the other's post
 
 **Cause.** Newcomers to a young network go on alone if nobody is left to lend. A refused loan had the same value as no lender.
 
-**Fix.** A newcomer that is refused is no orphan. `TestNewcomersThatReachOneOfThreeAreNoOrphans` failed before. The model of loans has no orphans, and was not changed.
+**Fix.** A newcomer is no orphan while most of a lender's baseline is out of its reach. `TestNewcomersThatReachOneOfThreeAreNoOrphans` failed before. The model of loans has no orphans, and was not changed.
+
+**Tried first.** That no refused newcomer is an orphan. Two tests of young networks then failed on every seed. Where one of three or two of five die before the others have enrolled, the rest are refused a loan too, since they do not count each other as reached. They go on only as orphans.
 
 **A lead.** The rule counts members that are themselves cut off as reached. Three sleepers that reached two of seven lenders, and two such members, once got a loan. They saved nothing, probably because of the second rule. The model lacks that case.
